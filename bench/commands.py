@@ -228,7 +228,11 @@ class Tour:
         ahead = f"{datetime.now(UTC) + timedelta(hours=1):%Y-%m-%dT%H:%M:%SZ}"
         yield Step("study, every outage", lambda turn: self.run("study", self.center, turn))
         yield Step("Client.studies, a base case", lambda turn: studies.run(turn, outages=[]))
-        done = studies.run(1).study
+        replica = self.federation.centers[self.center.name][0]
+        branch = replica.get("/v1/solutions/1/area?lists=branches")["branches"][0]["element"]
+        relief = {"snapshot": 1, "outages": "all", "relieve": {"kind": "flow", "element": branch}}
+        done = replica.succeed("POST", "/v1/studies", json.dumps(relief).encode()).json()["study"]
+        studies.get(done)
 
         def view(part: str) -> Step:
             return Step(f"GET /v1/studies/ID{part}", lambda _: self.call("GET", f"/v1/studies/{done}{part}"))
@@ -237,7 +241,7 @@ class Tour:
             for study in studies.recent().index:
                 studies.get(study)
 
-        yield from map(view, ("", "/area", "/contingencies", "/differences"))
+        yield from map(view, ("", "/area", "/contingencies", "/differences", "/relief"))
         yield from map(self.get, ("/v1/studies", "/v1/advisory"))
         base_case = b'{"snapshot": 1, "outages": []}'
         yield Step("POST /v1/studies", lambda _: self.call("POST", "/v1/studies", base_case), before=await_all)

@@ -371,6 +371,7 @@ const std::vector<Route>& routes() {
        0,
        &StudyCalls::area},
       {"GET", "/v1/studies/{id}/differences", Role::read, {"limit", "solution", "stage"}, 0, &StudyCalls::differences},
+      {"GET", "/v1/studies/{id}/relief", Role::read, {}, 0, &StudyCalls::relief},
       {"PUT",
        "/v1/forecast",
        Role::submit,

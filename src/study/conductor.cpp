@@ -6,6 +6,7 @@
 #include "round/base_summary.hpp"
 #include "round/suspects.hpp"
 #include "solver/islands/shared_pockets.hpp"
+#include "solver/relief/factors.hpp"
 #include "study/last_equivalents.hpp"
 #include "study/last_solution.hpp"
 #include "study/stand_in.hpp"
@@ -113,6 +114,9 @@ void Conductor::invite(ReplicaId delegate, Instant deadline) {
   *join.mutable_outages() = order_->outages();
   *join.mutable_layers() = order_->layers();
   join.set_is_shared(order_->has_title());
+  if (order_->has_relieve()) {
+    *join.mutable_relieves() = order_->relieve().state();
+  }
   // The measurements are of the snapshot as it is, and would undo the effect of a change or a forecast.
   if (!has_changes(*order_) && !order_->has_forecast_for_us() && !order_->is_comparison()) {
     *join.mutable_fits() = order_->absent();
@@ -387,7 +391,13 @@ void Conductor::spread(const peer::BaseResult& result) {
   if (own == nullptr) {
     return;
   }
-  own->collect(delegates_.scope().guard([this](center::StudyOutcome outcome) { check_slack(std::move(outcome)); }));
+  own->collect(delegates_.scope().guard([this](center::StudyOutcome outcome) {
+    if (relief_) {
+      relief_->when_tangents_are_in([this, held = share(std::move(outcome))] { check_slack(*held); });
+    } else {
+      check_slack(std::move(outcome));
+    }
+  }));
   std::vector<const peer::Outline*> outlines;
   outlines.reserve(outlines_.size());
   for (const auto& [center, outline] : outlines_) {
@@ -417,6 +427,9 @@ void Conductor::spread(const peer::BaseResult& result) {
     }
   }
   delegates_.gather(std::move(requests), [](const Delegates::Responses&) {});
+  if (order_->has_relieve()) {
+    relief_.emplace(host_, delegates_, order_, own->inputs()->solver, lost_);
+  }
 }
 
 void Conductor::check_slack(center::StudyOutcome outcome) {
@@ -510,7 +523,8 @@ void Conductor::solve_beside(center::StudyOrder order, std::function<void(center
   }
   Events events = events_;
   events.finished = [this, done = std::move(done)](center::StudyOutcome outcome) {
-    if (outcome.failure() == peer::STUDY_FAILURE_NONE || outcome.failure() == peer::STUDY_FAILURE_NO_BASE_CASE) {
+    if (outcome.failure() == peer::STUDY_FAILURE_NONE || outcome.failure() == peer::STUDY_FAILURE_NO_BASE_CASE ||
+        outcome.moves_slack_too_far()) {
       delegates_.scope().after({}, [done, outcome = std::move(outcome)]() mutable { done(std::move(outcome)); });
     } else {
       finish(std::move(outcome));
@@ -522,16 +536,27 @@ void Conductor::solve_beside(center::StudyOrder order, std::function<void(center
       events_.busy();
     }
   };
-  unchanged_ = std::make_unique<Conductor>(context_, runtime_, share(std::move(order)), deadline_, lost_attempts_,
-                                           std::move(events));
+  beside_ = std::make_unique<Conductor>(context_, runtime_, share(std::move(order)), deadline_, lost_attempts_,
+                                        std::move(events));
 }
 
 void Conductor::conclude(center::StudyOutcome outcome, const std::set<std::uint64_t>& beyond_bound) {
-  if (!order_->has_title() || outcome.failure() != peer::STUDY_FAILURE_NONE) {
+  if (outcome.failure() != peer::STUDY_FAILURE_NONE) {
     finish(std::move(outcome));
+  } else if (relief_) {
+    relief_->add_multipliers(std::move(outcome),
+                             [=, this](center::StudyOutcome more) { deliver(std::move(more), beyond_bound); });
+  } else {
+    deliver(std::move(outcome), beyond_bound);
+  }
+}
+
+void Conductor::deliver(center::StudyOutcome outcome, const std::set<std::uint64_t>& beyond_bound) {
+  if (!order_->has_title()) {
+    plan(std::move(outcome));
     return;
   }
-  unchanged_.reset();
+  beside_.reset();
   if (enter(State::sharing) == nullptr) {
     return;
   }
@@ -544,12 +569,31 @@ void Conductor::conclude(center::StudyOutcome outcome, const std::set<std::uint6
   solver::PerCenter<peer::StudyRequest> requests;
   for (const CenterId center : joined_ | std::views::keys) {
     if (center != host_.self.center) {
-      *requests[center].mutable_share() = shared;
+      peer::SharedStudy& part = *requests[center].mutable_share() = shared;
+      if (relief_) {
+        *part.mutable_multipliers() = solver::multipliers_for(outcome.relief().multipliers(), outlines_.at(center));
+        *part.mutable_multipliers()->mutable_state() = order_->relieve().state();
+      }
     }
   }
   delegates_.gather(std::move(requests), [this, outcome = std::move(outcome)](const Delegates::Responses&) mutable {
-    finish(std::move(outcome));
+    plan(std::move(outcome));
   });
+}
+
+// The delegates are released for the first trial, which has its own.
+void Conductor::plan(center::StudyOutcome outcome) {
+  if (!relief_) {
+    finish(std::move(outcome));
+    return;
+  }
+  const auto solve = [this](center::StudyOrder trial, Relief::Done done) {
+    if (end()) {
+      state_ = State::planning;
+      solve_beside(std::move(trial), std::move(done));
+    }
+  };
+  relief_->add_plan(std::move(outcome), solve, [this](center::StudyOutcome planned) { finish(std::move(planned)); });
 }
 
 Participant* Conductor::enter(State state) {
@@ -563,13 +607,16 @@ Participant* Conductor::enter(State state) {
 }
 
 void Conductor::serve(const Duty& duty) {
-  Conductor& current = unchanged_ ? *unchanged_ : *this;
-  current.state_ == State::ended ? respond(host_, duty) : current.awaiting_end_.push_back(duty);
+  if (beside_) {
+    beside_->serve(duty);
+  } else {
+    state_ == State::ended ? respond(host_, duty) : awaiting_end_.push_back(duty);
+  }
 }
 
 void Conductor::tick() {
-  if (unchanged_) {
-    unchanged_->tick();
+  if (beside_) {
+    beside_->tick();
     return;
   }
   const Instant now = host_.runtime.now();
@@ -601,8 +648,8 @@ void Conductor::finish(center::StudyOutcome outcome) {
 }
 
 bool Conductor::end() {
-  if (unchanged_) {
-    unchanged_->end();
+  if (beside_) {
+    beside_->end();
   }
   for (const Duty& duty : std::exchange(awaiting_end_, {})) {
     respond(host_, duty);

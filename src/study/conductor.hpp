@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "study/participant.hpp"
+#include "study/relief.hpp"
 #include "study/slack_bound.hpp"
 #include "study/tie_fit.hpp"
 #include "study/ward_equivalent.hpp"
@@ -31,8 +32,8 @@ class Conductor {
   Conductor(const Conductor&) = delete;
   Conductor& operator=(const Conductor&) = delete;
 
-  [[nodiscard]] const peer::Stamp& stamp() const { return (unchanged_ ? *unchanged_ : *this).delegates_.stamp(); }
-  [[nodiscard]] const Order& order() const { return (unchanged_ ? *unchanged_ : *this).order_; }
+  [[nodiscard]] const peer::Stamp& stamp() const { return beside_ ? beside_->stamp() : delegates_.stamp(); }
+  [[nodiscard]] const Order& order() const { return beside_ ? beside_->order() : order_; }
   /// A delegate's request to hear of the end.
   void serve(const Duty& duty);
   void tick();
@@ -40,7 +41,7 @@ class Conductor {
   bool end();
 
  private:
-  enum class State : std::uint8_t { joining, standing_in, base_case, outages, comparing, sharing, ended };
+  enum class State : std::uint8_t { joining, standing_in, base_case, outages, comparing, sharing, planning, ended };
 
   [[nodiscard]] std::uint32_t delegate_in(const Center& center, int lost_attempts) const;
   void invite(ReplicaId delegate, Instant deadline);
@@ -64,6 +65,8 @@ class Conductor {
   void solve_beside(center::StudyOrder order, std::function<void(center::StudyOutcome)> done);
   /// The outcome is within the bound, without those stages of outages. The others get their parts if it is shared.
   void conclude(center::StudyOutcome outcome, const std::set<std::uint64_t>& beyond_bound = {});
+  void deliver(center::StudyOutcome outcome, const std::set<std::uint64_t>& beyond_bound);
+  void plan(center::StudyOutcome outcome);
   void finish(center::StudyOutcome outcome);
   /// Null if the attempt has ended, or is lost with this replica's participant.
   Participant* enter(State state);
@@ -89,8 +92,9 @@ class Conductor {
   bool has_capacitors_ = false;
   peer::StudyInputs inputs_;
   std::vector<Duty> awaiting_end_;
-  /// While it is there, it stands for this one. See slack_bound.hpp.
-  std::unique_ptr<Conductor> unchanged_;
+  /// While it is there, it stands for this one. It is a comparison (slack_bound.hpp) or a plan's trial (relief.hpp).
+  std::unique_ptr<Conductor> beside_;
+  std::optional<Relief> relief_;
   Delegates delegates_;
 };
 

@@ -9,6 +9,7 @@
 #include "study/headroom.hpp"
 #include "study/last_state.hpp"
 #include "study/reactive_support.hpp"
+#include "study/relief.hpp"
 #include "study/sharing.hpp"
 #include "study/slack_bound.hpp"
 #include "study/tie_fit.hpp"
@@ -91,9 +92,13 @@ Participant::Participant(const Context& context, Runtime& runtime, Notes& foreca
       delegates_(host_, runtime, join->common().stamp(), lost_) {
   await_end();
   if (asked_->is_shared() && !order_) {
-    collect([this](center::StudyOutcome outcome) { held_.set(share(std::move(outcome))); });
+    hold_results();
   }
   open_with_layers(join, forecasts);
+}
+
+void Participant::hold_results() {
+  collect([this](center::StudyOutcome outcome) { held_.set(share(std::move(outcome))); });
 }
 
 void Participant::open_with_layers(const Duty& join, Notes& forecasts) {
@@ -309,6 +314,8 @@ void Participant::serve(const Duty& duty) {
     serve_manifest(duty);
   } else if (request.has_share()) {
     keep_shared(duty);
+  } else if (request.has_tangents()) {
+    serve_tangents(duty);
   } else if (request.has_doubts()) {
     own_area().when_settled([this, duty](const auto& /*settled*/) { serve_doubts(duty); });
   } else {
@@ -342,6 +349,9 @@ void Participant::take_base(const Duty& duty) {
   const peer::StudyBase& base = duty->common().study().base();
   base_ = share(base.result());
   study_inputs_ = base.inputs();
+  if (asked_->has_relieves() && !collected_) {
+    hold_results();
+  }
   for (auto& [center, area] : areas_) {
     area.settle(base_);
   }
@@ -555,7 +565,12 @@ void Participant::keep_shared(const Duty& duty) {
     delegates_.scope().compute(
         Urgency::long_chain,
         [held, shared] {
-          return without_stages(*held, {shared->beyond_bound().begin(), shared->beyond_bound().end()});
+          center::StudyOutcome shown =
+              without_stages(*held, {shared->beyond_bound().begin(), shared->beyond_bound().end()});
+          if (shared->has_multipliers()) {
+            *shown.mutable_relief()->mutable_multipliers() = shared->multipliers();
+          }
+          return shown;
         },
         [this, duty, shared](center::StudyOutcome shown) {
           if (has_ended()) {
@@ -566,6 +581,20 @@ void Participant::keep_shared(const Duty& duty) {
           context_.receive(received_order(conductor_.center, *asked_, *shared, *outcome), outcome,
                            delegates_.scope().guard([this, duty] { respond(host_, duty); }));
         },
+        host_.refusing("a study's results", lost_));
+  });
+}
+
+void Participant::serve_tangents(const Duty& duty) {
+  held_.when([this, duty](const Outcome& held) {
+    delegates_.scope().compute(
+        Urgency::long_chain,
+        [held, inputs = inputs_, asked = asked_] {
+          peer::StudyResponse response;
+          *response.mutable_tangents() = solved_area(inputs->solver, held, asked->relieves()).tangents();
+          return response;
+        },
+        [this, duty](peer::StudyResponse response) { respond(host_, duty, std::move(response)); },
         host_.refusing("a study's results", lost_));
   });
 }

@@ -60,6 +60,7 @@ class Participant {
     InheritedOutages inherited;
   };
 
+  void hold_results();
   void open_with_layers(const Duty& join, Notes& forecasts);
   void open_with_forecast(const Duty& join, Notes& forecasts, std::int64_t time_us);
   void open(const Duty& join, const Notes::Forecast& forecast);
@@ -85,6 +86,7 @@ class Participant {
   void find_doubts(Delegates::Responses equivalents, Delegates::Responses manifests);
   void assess(Delegates::Responses responses, Delegates::Responses support);
   void keep_shared(const Duty& duty);
+  void serve_tangents(const Duty& duty);
   void end();
   [[nodiscard]] bool is_comparison() const { return order_ && order_->is_comparison(); }
   [[nodiscard]] StudiedArea& own_area() { return areas_.at(host_.self.center); }
@@ -100,7 +102,7 @@ class Participant {
   State state_ = State::opening;
   bool is_released_ = false;  ///< The conductor needs it no more.
   Collected collected_;
-  Later<center::StudyOutcome> held_;  ///< Of another center's shared study.
+  Later<center::StudyOutcome> held_;  ///< Of another center's shared study or relief.
   Task lost_ = [this] { end(); };
   round::CancellationTimer cancellation_timer_{host_};
   Later<peer::StudyResponse> joined_;

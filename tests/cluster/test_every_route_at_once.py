@@ -54,7 +54,7 @@ def calls_for(folder, snapshot, key, study, alarm):
         ("GET", "/v1/studies", "", "", None),
         *(
             ("GET", "/v1/studies/{id}" + view, study, "", None)
-            for view in ("", "/area", "/contingencies", "/differences")
+            for view in ("", "/area", "/contingencies", "/differences", "/relief")
         ),
         ("PUT", "/v1/forecast", "", f"for={studying.tomorrow()}", (folder / "snapshots/1.csv").read_bytes()),
         ("GET", "/v1/forecast/rank", "", f"for={studying.tomorrow()}", None),
@@ -80,7 +80,9 @@ def test_no_replica_fails_under_every_route_at_once(program, study, tmp_path):
         for center in federation.centers:
             federation.load_another_model(center)  # Submissions now name their model, whatever else is registered.
         keys = [outage["key"] for outage in publish(federation, 1).outages.values() if outage["status"] == "solved"]
-        studied = studying.done(federation.replicas[0], snapshot=1)["study"]
+        violation = federation.replicas[0].get("/v1/solutions/1/area")["violations"][-1]
+        relieve = {name: violation[name] for name in ("kind", "element", "contingency")}
+        studied = studying.done(federation.replicas[0], snapshot=1, outages="all", relieve=relieve)["study"]
         alarm = federation.replicas[0].get("/v1/constraints")["constraints"][0]["id"]
         victim, newest, done = federation.replicas[1], 1, threading.Event()
         seen = [Counter() for _ in range(CALLERS)]

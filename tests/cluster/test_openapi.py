@@ -88,6 +88,11 @@ def test_every_answer_fits_the_document(program, study, tmp_path):
             check("get", "/v1/studies/{id}", started, "wait=60")
             for view in ("area", "contingencies", "differences"):
                 check("get", f"/v1/studies/{{id}}/{view}", started, status=409 if "snapshot" in order else 200)
+        violation = replica.get("/v1/solutions/2/area")["violations"][-1]
+        relieve = {name: violation[name] for name in ("kind", "element", "contingency")}
+        started = check("post", "/v1/studies", body=json.dumps({"snapshot": 2, "relieve": relieve}).encode())["study"]
+        check("get", "/v1/studies/{id}", started, "wait=60")
+        assert check("get", "/v1/studies/{id}/relief", started)["factors"]
         check("get", "/v1/studies")
         check("put", "/v1/advisory", body=b'{"every_cycle": false}')
         check("get", "/v1/advisory")

@@ -117,6 +117,27 @@ void TappedRun::share_studies() {
   }
 }
 
+void TappedRun::relieve() {
+  const peer::Assessment published =
+      federation_.assessment_at({odd_one, 0}, federation_.outcome(snapshot_).published());
+  const auto outage = std::ranges::find_if(published.outages(), [](const peer::OutageResult& each) {
+    return CenterId{each.center()} == odd_one && each.no_solution() == peer::REASON_NONE;
+  });
+  const grid::Grid& model = study_.models().at(odd_one).grid;
+  center::StudyOrder order;
+  order.set_title("Help");
+  order.add_outages(outage->key());
+  order.mutable_relieve()->mutable_state()->set_outage(outage->key());
+  order.mutable_relieve()->set_wants_plan(true);
+  for (std::int32_t branch = 0; branch < 4; ++branch) {
+    order.set_changes(
+        grid::write_snapshot({{{grid::Field::branch_rate_c, branch, 0.1}}}, model, grid::Coverage::study));
+    order.mutable_relieve()->set_position(branch);
+    expect_done(odd_one, order);
+  }
+  EXPECT_GT(federation_.counted("plan_tried"), 0);
+}
+
 void TappedRun::look_ahead_and_advise() {
   const WallTime time = federation_.machine({odd_one, 0}).wall_time() + 1h;
   for (const auto& [center, model] : study_.models()) {

@@ -35,6 +35,8 @@ class TappedRun {
   void study_changes(bool all_outages);
   /// Two centers in turn, the second `with` the first, each with outages of the other.
   void share_studies();
+  /// One center shares a relief of an interior branch that is far past its rating, after its first solved outage.
+  void relieve();
   /// Every center has a forecast, and then two get advisory studies while the third is down.
   void look_ahead_and_advise();
 

@@ -124,6 +124,17 @@ TEST(Traffic, HoldsNoMarkOfSharedStudies) {
   }
 }
 
+TEST(Traffic, HoldsNoMarkOfARelief) {
+  const MarkedStudy study(buses);
+  TappedRun run(study, 1);
+  run.publish();
+  run.relieve();
+  EXPECT_THAT(run.audit().findings(), IsEmpty());
+  for (const char* field : {"JoinStudy.relieves", "Tangents.relieved", "Tangents.base", "Multipliers.values"}) {
+    EXPECT_TRUE(run.audit().seen().contains(field)) << field << " never crossed";
+  }
+}
+
 TEST(Traffic, OfAStudyOfChosenOutagesHasNeitherTheAskersEquivalentNorItsVerdicts) {
   const MarkedStudy study(buses);
   TappedRun run(study, 1);

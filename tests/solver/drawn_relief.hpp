@@ -20,7 +20,8 @@ class DrawnRelief {
   [[nodiscard]] std::unique_ptr<Solve> solve(CenterId center, const grid::Snapshot& more) const {
     PerCenter<std::vector<std::shared_ptr<const AreaSolver>>> solvers;
     for (const auto& [id, model] : models_) {
-      solvers[id] = {AreaSolver::create(id, model, std::vector(model.outages.size(), OutageKey{1}), conditions_.physics)};
+      solvers[id] = {
+          AreaSolver::create(id, model, std::vector(model.outages.size(), OutageKey{1}), conditions_.physics)};
     }
     PerCenter<grid::Snapshot> snapshots{{asker, changes}};
     snapshots[center] = grid::laid_over(models_.at(center).grid, snapshots[center], more);
@@ -39,32 +40,9 @@ class DrawnRelief {
     return {own.solver, own.snapshot, own.record.results, std::move(state)};
   }
 
-  /// The plants' limit states, and which units and members of groups still move.
-  [[nodiscard]] std::vector<int> regime_of(const Solve& run) const {
-    std::vector<int> regime;
-    for (const auto& [center, model] : models_) {
-      const SolvedArea area = area_in(run, center);
-      const AreaIsland* own = area.island(multipliers->island());
-      if (!area.is_solved() || own == nullptr) {
-        continue;
-      }
-      const LinearIsland island = area.in_relieved_state(*own);
-      std::ranges::transform(island.state().modes, std::back_inserter(regime), [](Mode mode) { return raw(mode); });
-      for (const Unit& unit : island.network().units) {
-        regime.push_back(unit.running && unit.slope(island.state().slack) > 0 ? 1 : 0);
-      }
-      for (int group = 0; group < std::ssize(island.network().groups); ++group) {
-        for (const MemberShare& share : island.interior().groups()->shares(group)) {
-          regime.push_back(share.by_push > 0 ? 1 : 0);
-        }
-      }
-    }
-    return regime;
-  }
-
   /// As the area's report has it.
-  [[nodiscard]] AreaReport report_in(const Solve& run, bool after_outage) const {
-    const Solve::Center& own = run.centers().at(asker);
+  [[nodiscard]] AreaReport report_in(const Solve& run, bool after_outage, std::optional<CenterId> other = {}) const {
+    const Solve::Center& own = run.centers().at(other.value_or(asker));
     if (after_outage && outage) {
       return report_outage(*own.solver, own.snapshot, own.record.results, run.outage(*outage),
                            own.states_after(OutageKey{1}));
@@ -95,7 +73,8 @@ class DrawnRelief {
   void pose() {
     multipliers.reset();
     others.clear();
-    if ((first = solve(asker, {}))) {
+    first = solve(asker, {});
+    if (first) {
       for (const auto& [center, model] : models_) {
         if (center != asker) {
           others[center] = area_in(*first, center).tangents();
@@ -111,6 +90,29 @@ class DrawnRelief {
                            : factors_of(area_in(*first, center), multipliers_for(*multipliers, outline), nullptr);
   }
 
+  /// The same relief, with the whole network as one area.
+  [[nodiscard]] DrawnRelief undivided(const RandomStudy& study) const {
+    grid::Grid whole = study.grid;
+    for (grid::Bus& bus : whole.buses) {
+      bus.area = static_cast<std::int32_t>(raw(asker));
+    }
+    DrawnRelief same = *this;
+    same.models_ = grid::split(whole, outages_);
+    same.conditions_.precedence.clear();
+    same.order.set_position(
+        same.position_of(*this, asker, order.is_voltage() ? grid::Table::bus : grid::Table::branch, order.position()));
+    same.pose();
+    return same;
+  }
+
+  /// In the asker's model, of a row that another cut gives to `center`.
+  [[nodiscard]] std::int32_t position_of(const DrawnRelief& other, CenterId center, grid::Table table,
+                                         std::int32_t row) const {
+    return grid::Numbering(models_.at(asker).grid, table)
+        .find(grid::number_at(other.models_.at(center).grid, table, row))
+        .value();
+  }
+
   CenterId asker{};
   center::ReliefOrder order;
   std::optional<std::string> outage;
@@ -121,22 +123,23 @@ class DrawnRelief {
 
  private:
   DrawnRelief(const RandomStudy& study, Dice& dice) : conditions_(study.conditions) {
-    std::vector<grid::Outage> outages;
     if (dice.below(4) > 0) {
-      outage = outages.emplace_back(study.outages[dice.below(static_cast<int>(study.outages.size()))]).id;
+      outage = outages_.emplace_back(study.outages[dice.below(static_cast<int>(study.outages.size()))]).id;
       order.mutable_state()->set_outage(1);
     }
     conditions_.replicas = conditions_.threads = 1;
     conditions_.precedence = grid::precedence_of(study.grid);
-    models_ = grid::split(study.grid, outages);
+    models_ = grid::split(study.grid, outages_);
     const auto& [center, model] = *std::next(models_.begin(), dice.below(static_cast<int>(models_.size())));
     asker = center;
     order.set_is_voltage(dice.below(3) == 0 || grid::table_size(model.grid, grid::Table::branch) == 0);
-    order.set_position(dice.below(grid::table_size(model.grid, order.is_voltage() ? grid::Table::bus : grid::Table::branch)));
+    order.set_position(
+        dice.below(grid::table_size(model.grid, order.is_voltage() ? grid::Table::bus : grid::Table::branch)));
     pose();
   }
 
   Conditions conditions_;
+  std::vector<grid::Outage> outages_;
   PerCenter<grid::Model> models_;
 };
 

@@ -15,7 +15,6 @@ namespace tieline::solver::testing {
 namespace {
 
 using grid::Field;
-using ::testing::IsEmpty;
 
 enum class Family : std::uint8_t { plain, with_features, controlled, named };
 
@@ -35,7 +34,7 @@ RandomStudy study_of(Family family, int seed) {
 class Reliefs : public ::testing::TestWithParam<std::tuple<Family, int>> {
  protected:
   /// TIELINE_RELIEF_SEEDS makes an audit of them.
-  void for_each_relief(const std::function<void(DrawnRelief&, Dice&)>& check) {
+  void for_each_relief(const std::function<void(DrawnRelief&, const RandomStudy&, Dice&)>& check) {
     const char* const asked = std::getenv("TIELINE_RELIEF_SEEDS");  // NOLINT(concurrency-mt-unsafe)
     const int count = asked != nullptr ? std::stoi(asked) : 12;
     const auto [family, part] = GetParam();
@@ -46,7 +45,7 @@ class Reliefs : public ::testing::TestWithParam<std::tuple<Family, int>> {
       for (int turn = 0; turn < 3; ++turn) {
         if (std::optional<DrawnRelief> relief = DrawnRelief::drawn(study, dice)) {
           SCOPED_TRACE(fmt::format("{}after {}", relief->order.DebugString(), relief->outage.value_or("nothing")));
-          check(*relief, dice);
+          check(*relief, study, dice);
         }
       }
     }
@@ -68,68 +67,132 @@ double per_pu(Field field, double base_mva) {
   return field == Field::gen_vg || field == Field::branch_tap ? 0.1 : field == Field::branch_shift ? 5 : base_mva;
 }
 
-/// The factor of a unit is that of an injection, which a load at its bus gives.
-std::pair<Control, double> as_changed(const Control& control, const SolvedArea& area) {
-  if (control.field != Field::gen_pg) {
-    return {control, 1};
+/// Central differences of whole solves of the undivided network.
+class Differences {
+ public:
+  Differences(const DrawnRelief& divided, const RandomStudy& study, double value, double scale)
+      : divided_(divided), whole_(divided.undivided(study)), scale_(scale) {
+    if (whole_.multipliers) {
+      first_ = read(*whole_.first);
+      const auto nearest =
+          std::ranges::min_element(first_.values, {}, [=](double each) { return std::abs(each - value); });
+      place_ =
+          std::abs(*nearest - value) < 1e-3 * scale ? std::optional(nearest - first_.values.begin()) : std::nullopt;
+    }
   }
-  const grid::Grid stated = grid::with_readings(area.solver().model().grid, area.readings());
-  const grid::BusIndex bus = stated.generators[control.index].bus;
-  return {{.field = Field::bus_pd, .index = bus, .value = stated.buses[bus].pd_mw}, -1};
-}
 
-/// By central differences of whole solves. Nothing where the value has a kink, or is too curved for them.
-std::optional<double> true_factor(const DrawnRelief& relief, CenterId center, const Control& listed, double scale) {
-  const SolvedArea area = relief.area_in(*relief.first, center);
-  const auto [control, sign] = as_changed(listed, area);
-  const double step = 0.004 * per_pu(control.field, area.grid().working_base_mva);
-  const std::vector<int> regime = relief.regime_of(*relief.first);
-  std::vector<double> slopes;
-  for (const double move : {step, -step}) {
-    const auto run = relief.solve(center, {{{control.field, control.index, control.value + move}}});
-    if (!run || relief.regime_of(*run) != regime) {
+  /// Nothing where the value has a kink, or is too curved for them. A load at a unit's bus stands for an injection.
+  [[nodiscard]] std::optional<double> factor(CenterId center, const Control& control) const {
+    if (!place_) {
       return std::nullopt;
     }
-    slopes.push_back(sign * (relief.value_in(*run) - relief.value_in(*relief.first)) / move);
+    const SolvedArea area = whole_.area_in(*whole_.first, whole_.asker);
+    grid::Reading reading{control.field,
+                          whole_.position_of(divided_, center, grid::info(control.field).table, control.index),
+                          control.value};
+    if (const grid::Grid& model = area.solver().model().grid; control.field == Field::gen_pg) {
+      const grid::BusIndex bus = model.generators[reading.index].bus;
+      reading = {Field::bus_pd, bus, model.buses[bus].pd_mw};
+    }
+    const double unit = per_pu(control.field, area.grid().working_base_mva);
+    std::vector<double> slopes;
+    for (const double move : {1e-3 * unit, -1e-3 * unit}) {
+      const auto run = whole_.solve(whole_.asker, {{{reading.field, reading.index, reading.value + move}}});
+      const Read moved = run ? read(*run) : Read();
+      if (moved.regime != first_.regime) {
+        return std::nullopt;
+      }
+      slopes.push_back((moved.values.at(*place_) - first_.values[*place_]) /
+                       (control.field == Field::gen_pg ? -move : move));
+    }
+    return std::abs(slopes[0] - slopes[1]) * unit < 0.02 * scale_ ? std::optional((slopes[0] + slopes[1]) / 2)
+                                                                  : std::nullopt;
   }
-  const bool is_straight = std::abs(slopes[0] - slopes[1]) * per_pu(control.field, area.grid().working_base_mva) < 0.02 * scale;
-  return is_straight ? std::optional((slopes[0] + slopes[1]) / 2) : std::nullopt;
-}
 
-double scale_of(const DrawnRelief& relief, const Factors::Relieved& relieved) {
+ private:
+  struct Read {
+    std::vector<double> values;  ///< At each end, and in each unit that has a limit.
+    std::vector<int> regime;     ///< The plants' limit states, and which units and members of groups still move.
+  };
+
+  /// The solver's tolerance would drown a difference, so the values take one more Newton step.
+  [[nodiscard]] Read read(const Solve& run) const {
+    Read found;
+    const SolvedArea area = whole_.area_in(run, whole_.asker);
+    const Element element = element_of(area, whole_.order);
+    if (!area.is_solved() || area.island_at(element.bus) == nullptr) {
+      return found;
+    }
+    const LinearIsland island = area.in_relieved_state(*area.island_at(element.bus));
+    const std::vector<Pair> excess = island.step(island.interior().residuals());
+    const std::vector<Limit> all = limits_in(island);
+    std::vector<const Limit*> limits = limits_of(element, island, all);
+    std::ranges::sort(limits);
+    for (const Limit* limit : limits) {
+      found.values.push_back(std::abs(2.0 * limit->z - limit->after(excess)) * limit->scale);
+    }
+    std::ranges::transform(island.state().modes, std::back_inserter(found.regime), [](Mode mode) { return raw(mode); });
+    for (const Unit& unit : island.network().units) {
+      found.regime.push_back(unit.running && unit.slope(island.state().slack) > 0 ? 1 : 0);
+    }
+    for (int group = 0; group < std::ssize(island.network().groups); ++group) {
+      for (const MemberShare& share : island.interior().groups()->shares(group)) {
+        found.regime.push_back(share.by_push > 0 ? 1 : 0);
+      }
+    }
+    return found;
+  }
+
+  const DrawnRelief& divided_;
+  DrawnRelief whole_;
+  double scale_;
+  Read first_;
+  std::optional<std::size_t> place_;  ///< Unset if the undivided network has another solution.
+};
+
+double scale_of(const DrawnRelief& relief, const RelievedValue& relieved) {
   const SolvedArea area = relief.area_in(*relief.first, relief.asker);
   const double base_kv = area.grid().buses[element_of(area, relief.order).bus].base_kv;
   return !relieved.unit ? 0.1
                         : area.grid().working_base_mva * (relieved.unit == grid::FlowUnit::ampere ? 577 / base_kv : 1);
 }
 
+/// The first of each field, or one that is drawn from all, so that one which is wrongly left out is found too.
+std::map<Field, Control> sample_of(const Factors& factors, const SolvedArea& area, const AreaReport& report,
+                                   Dice& dice) {
+  std::map<Field, Control> sample;
+  for (const auto& [control, factor] : factors.controls) {
+    sample.try_emplace(control.field, control);
+  }
+  const std::vector<Control> all = controls_of(area);
+  for (std::size_t draw = 0; draw < std::min<std::size_t>(all.size(), 4); ++draw) {
+    const Control& control = all[dice.below(all.size())];
+    if (control.field != Field::gen_pg || report.generators[control.index].power_mva != 0.0) {
+      sample[control.field] = control;
+    }
+  }
+  return sample;
+}
+
 TEST_P(Reliefs, HaveTheFactorsThatFiniteDifferencesGiveAtEveryCenter) {
-  for_each_relief([this](const DrawnRelief& relief, Dice& dice) {
-    const Factors::Relieved relieved = relief.factors_at(relief.asker).relieved.value();
+  for_each_relief([this](const DrawnRelief& relief, const RandomStudy& study, Dice& dice) {
+    const RelievedValue relieved = relief.factors_at(relief.asker).relieved.value();
     const double scale = scale_of(relief, relieved);
     EXPECT_NEAR(relieved.value, relief.value_in(*relief.first), 1e-6 * scale);
+    const Differences differences(relief, study, relieved.value, scale);
     for (const auto& [center, own] : relief.first->centers()) {
       const SolvedArea area = relief.area_in(*relief.first, center);
       std::map<std::pair<Field, int>, double> said;
-      std::map<Field, Control> checked;
-      for (const auto& [control, factor] : relief.factors_at(center).controls) {
+      const Factors factors = relief.factors_at(center);
+      for (const auto& [control, factor] : factors.controls) {
         said[{control.field, control.index}] = factor;
-        checked.try_emplace(control.field, control);
       }
-      // Half are drawn from all, so that one which is wrongly left out is found too.
-      const std::vector<Control> all = controls_of(area);
-      for (std::size_t draw = 0; draw < std::min<std::size_t>(all.size(), 4); ++draw) {
-        const Control& control = all[dice.below(all.size())];
-        checked[control.field] = control.field == Field::gen_pg && !said.contains({control.field, control.index}) &&
-                                         checked.contains(control.field)
-                                     ? checked[control.field]
-                                     : control;
-      }
-      for (const auto& [field, control] : checked) {
-        const bool is_lost_unit = field == Field::gen_pg && !said.contains({field, control.index});
-        if (const auto truth = is_lost_unit ? std::nullopt : true_factor(relief, center, control, scale)) {
+      for (const auto& [field, control] :
+           sample_of(factors, area, relief.report_in(*relief.first, true, center), dice)) {
+        if (const std::optional<double> truth = differences.factor(center, control)) {
           const double unit = scale / per_pu(field, area.grid().working_base_mva);
-          EXPECT_NEAR((said[{field, control.index}] / unit), *truth / unit, 0.002 * std::max(1.0, std::abs(*truth / unit)))
+          EXPECT_NEAR((said[{field, control.index}] / unit), *truth / unit,
+                      0.002 * std::max(1.0, std::abs(*truth / unit)))
               << grid::name(grid::info(field).table) << " " << control.index << " " << grid::info(field).name
               << (center == relief.asker ? " of the asker" : " of another center");
           ++counts["compared"];
@@ -160,12 +223,14 @@ bool make_violated(DrawnRelief& relief, Dice& dice) {
   const grid::Grid& model = relief.first->centers().at(relief.asker).solver->model().grid;
   if (relief.order.is_voltage()) {
     const AreaReport report = relief.report_in(*relief.first, true);
-    const auto found = std::ranges::find_if(report.violations, [](const auto& each) { return each.kind != center::VIOLATION_KIND_FLOW; });
+    const auto found = std::ranges::find_if(report.violations,
+                                            [](const auto& each) { return each.kind != center::VIOLATION_KIND_FLOW; });
     if (found == report.violations.end()) {
       return false;
     }
     relief.order.set_position(grid::Numbering(model, grid::Table::bus).find(found->element).value());
-  } else if (const Factors::Relieved now = relief.factors_at(relief.asker).relieved.value(); now.unit == grid::FlowUnit::mva) {
+  } else if (const RelievedValue now = relief.factors_at(relief.asker).relieved.value();
+             now.unit == grid::FlowUnit::mva) {
     const double rating = now.value * dice.between(0.8, 0.99);
     for (const Field field : {Field::branch_rate_a, Field::branch_rate_c}) {
       relief.changes.readings.push_back({field, relief.order.position(), std::max(rating, 1e-3)});
@@ -175,8 +240,24 @@ bool make_violated(DrawnRelief& relief, Dice& dice) {
   return relief.multipliers.has_value();
 }
 
+void expect_balanced_and_in_room(const grid::Snapshot& moves, const SolvedArea& area) {
+  double balance_mw = 0;
+  const std::vector<Control> controls = controls_of(area);
+  for (const grid::Reading& moved : moves.readings) {
+    const auto control = std::ranges::find(controls, std::pair(moved.field, moved.index),
+                                           [](const Control& each) { return std::pair(each.field, each.index); });
+    if (moved.field != Field::shunt_position) {
+      ASSERT_NE(control, controls.end());
+      EXPECT_THAT(moved.value - control->value,
+                  ::testing::AllOf(::testing::Ge(-control->down - 1e-6), ::testing::Le(control->up + 1e-6)));
+      balance_mw += moved.field == Field::gen_pg ? moved.value - control->value : 0;
+    }
+  }
+  EXPECT_NEAR(balance_mw, 0, 1e-3 * area.grid().working_base_mva);
+}
+
 TEST_P(Reliefs, HavePlansThatDoWhatTheySay) {
-  for_each_relief([this](DrawnRelief& relief, Dice& dice) {
+  for_each_relief([this](DrawnRelief& relief, const RandomStudy& /*study*/, Dice& dice) {
     if (!make_violated(relief, dice)) {
       return;
     }
@@ -184,12 +265,12 @@ TEST_P(Reliefs, HavePlansThatDoWhatTheySay) {
     PlanSearch search(area, relief.order, relief.others);
     while (const std::optional<grid::Snapshot> readings = search.next()) {
       const auto run = relief.solve(relief.asker, *readings);
-      run ? search.take(&static_cast<const SolvedArea&>(relief.area_in(*run, relief.asker))) : search.take(nullptr);
+      search.take(run ? std::optional(relief.area_in(*run, relief.asker)) : std::nullopt);
     }
     const center::ReliefPlan plan = search.plan();
     const auto run = relief.solve(relief.asker, search.readings());
     ASSERT_TRUE(run);
-    const Factors::Relieved before = relief.factors_at(relief.asker).relieved.value();
+    const RelievedValue before = relief.factors_at(relief.asker).relieved.value();
     const double sense = before.should_rise ? -1 : 1;
     EXPECT_LE(sense * plan.after(), sense * before.value + 1e-9);
     if (relief.first->centers().at(relief.asker).solver->model().grid.limits.empty()) {
@@ -198,23 +279,17 @@ TEST_P(Reliefs, HavePlansThatDoWhatTheySay) {
     const bool has_new = !std::ranges::includes(violations_in(relief, *relief.first), violations_in(relief, *run));
     const bool lists_new = plan.base_case().new_ones_size() + plan.outage().new_ones_size() > 0;
     EXPECT_TRUE(lists_new || !has_new);
-    EXPECT_TRUE(!plan.is_cured() || (!lists_new && sense * plan.after() <= sense * before.limit.value_or(sense * 1e99) + 1e-6));
+    EXPECT_TRUE(!plan.is_cured() ||
+                (!lists_new && sense * plan.after() <= sense * before.limit.value_or(sense * 1e99) + 1e-6));
 
-    double balance_mw = 0;
-    const std::vector<Control> controls = controls_of(area);
+    expect_balanced_and_in_room(search.readings(), area);
     for (const grid::Reading& moved : search.readings().readings) {
-      const auto control = std::ranges::find(controls, std::pair(moved.field, moved.index),
-                                             [](const Control& each) { return std::pair(each.field, each.index); });
-      if (moved.field != Field::shunt_position) {
-        ASSERT_NE(control, controls.end());
-        EXPECT_THAT(moved.value - control->value, ::testing::AllOf(::testing::Ge(-control->down - 1e-6), ::testing::Le(control->up + 1e-6)));
-        balance_mw += moved.field == Field::gen_pg ? moved.value - control->value : 0;
-      }
       ++counts[fmt::format("moved_{}", grid::info(moved.field).name)];
     }
-    EXPECT_NEAR(balance_mw, 0, 1e-3 * area.grid().working_base_mva);
     ++counts[fmt::format("trials_{}", plan.trials())];
-    ++counts[plan.trials() == 0 ? "untried" : plan.is_cured() ? "cured" : lists_new ? "with_new" : search.readings().readings.empty() ? "failed" : "eased"];
+    ++counts[plan.is_cured() && plan.trials() > 0 ? "cured" : "not_cured"];
+    counts["with_new"] += lists_new ? 1 : 0;
+    counts["tried_in_vain"] += plan.trials() > 0 && search.readings().readings.empty() ? 1 : 0;
   });
   EXPECT_GT(counts["cured"], 0);
 }

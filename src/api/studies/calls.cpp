@@ -8,6 +8,7 @@
 #include "api/render_area.hpp"
 #include "api/render_solution.hpp"
 #include "api/studies/differences.hpp"
+#include "api/studies/relief.hpp"
 #include "api/studies/render.hpp"
 #include "api/studies/request.hpp"
 
@@ -221,6 +222,13 @@ void StudyCalls::differences(Request& request, const Respond& respond) {
     };
     self->solution_to_compare(chosen, SnapshotId{result->study.order->snapshot()},
                               node::then<node::SolutionRead>(done, read_published));
+  });
+}
+
+void StudyCalls::relief(Request& request, const Respond& respond) {
+  read(request, respond, [self = shared_from_this()](const SharedResult& result, const node::Answered<Text>& done) {
+    node::compute_answer(
+        self->runtime_, Urgency::read, [self, result] { return render_relief(*result, self->membership_); }, done);
   });
 }
 

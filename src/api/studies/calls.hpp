@@ -24,6 +24,7 @@ class StudyCalls : public std::enable_shared_from_this<StudyCalls> {
   void contingencies(Request& request, const Respond& respond);
   void area(Request& request, const Respond& respond);
   void differences(Request& request, const Respond& respond);
+  void relief(Request& request, const Respond& respond);
   void set_forecast(Request& request, const Respond& respond);
   void advisories(Request& request, const Respond& respond);
   void set_advisories(Request& request, const Respond& respond);

@@ -8,6 +8,7 @@
 
 #include "api/names.hpp"
 #include "api/render_solution.hpp"
+#include "api/studies/relief.hpp"
 
 namespace tieline::api {
 namespace {
@@ -181,6 +182,7 @@ void write_study(JsonWriter& json, const study::Study& study, const node::StudyR
       .field("snapshot", order.snapshot())
       .field("asked_at", format_time(time_at(order.asked_at_us())))
       .field("automatic", order.automatic())
+      .field("has_relief", has_relief(study))
       .field("has_changes", study::has_changes(order))
       .field("chosen_outages", order.all_outages() ? std::nullopt : std::optional(order.outages_size()))
       .field("reason", failure_name(outcome_of(study)));

@@ -13,20 +13,31 @@ namespace {
 
 using Json = nlohmann::json;
 
+using Members = std::initializer_list<std::string_view>;
+
+std::string form_of(std::string_view subject, Members members) {
+  return fmt::format("{} must be a JSON object with {}", subject, fmt::join(members, ", "));
+}
+
 /// A member that is null counts as left out.
-Json read_object(const std::string& body, std::initializer_list<std::string_view> members) {
-  const std::string form = fmt::format("the body must be a JSON object with {}", fmt::join(members, ", "));
-  Json json = read_json_object(body, 2, form);
+Json given_in(Json json, std::string_view subject, Members members) {
+  if (!json.is_object()) {
+    throw InputError(form_of(subject, members));
+  }
   Json given = Json::object();
   for (const auto& [name, value] : json.items()) {
     if (std::ranges::count(members, name) == 0) {
-      throw InputError(fmt::format("{}, but \"{}\" is unknown", form, name));
+      throw InputError(fmt::format("{}, but \"{}\" is unknown", form_of(subject, members), name));
     }
     if (!value.is_null()) {
       given[name] = std::move(value);
     }
   }
   return given;
+}
+
+Json read_object(const std::string& body, Members members) {
+  return given_in(read_json_object(body, 2, form_of("the body", members)), "the body", members);
 }
 
 std::string text_in(const Json& json, const char* name, std::string_view expected) {
@@ -74,11 +85,39 @@ std::string title_in(const Json& json) {
   return title;
 }
 
+node::ReliefRequest relief_in(const Json& member) {
+  const Json json = given_in(member, "relieve", {"kind", "element", "contingency", "stage", "plan"});
+  const Json kind = json.value("kind", Json());
+  if (kind != "flow" && kind != "voltage") {
+    throw InputError(R"(relieve: kind must be "flow" or "voltage")");
+  }
+  const Json element = json.value("element", Json());
+  if (!element.is_number_integer() && !element.is_string()) {
+    throw InputError("relieve: element must be the number of a branch or bus, as in a violation, or its name as text");
+  }
+  const Json stage = json.value("stage", Json("instant"));
+  if (stage != "instant" && stage != "settled") {
+    throw InputError(R"(relieve: stage must be "instant" or "settled")");
+  }
+  const Json plan = json.value("plan", Json(true));
+  if (!plan.is_boolean()) {
+    throw InputError("relieve: plan must be true, or false for the factors alone");
+  }
+  node::ReliefRequest request{.is_voltage = kind == "voltage",
+                              .element = element.is_string() ? element.get<std::string>() : element.dump(),
+                              .is_settled = stage == "settled",
+                              .wants_plan = plan == true};
+  if (json.contains("contingency")) {
+    request.outage = text_in(json, "contingency", "text: any center's key, or this center's ID of an outage");
+  }
+  return request;
+}
+
 }  // namespace
 
 node::StudyRequest read_study_request(const std::string& body, const Membership& membership, CenterId own) {
   const Json json = read_object(body, {"snapshot", "changes", "changes_from_file", "outages", "absent", "forecast_for",
-                                       "deadline_s", "share", "with"});
+                                       "deadline_s", "share", "with", "relieve"});
   if (!json.contains("snapshot")) {
     throw InputError("snapshot is required: the ID of the snapshot that the study starts from");
   }
@@ -100,6 +139,10 @@ node::StudyRequest read_study_request(const std::string& body, const Membership&
   if (json.contains("outages") && json["outages"] != "all") {
     request.outages =
         texts_in(json, "outages", "\"all\", or a list of texts: this center's outage IDs, or any center's keys");
+  }
+  if (json.contains("relieve")) {
+    request.relieve = relief_in(json["relieve"]);
+    request.outages = json.contains("outages") ? request.outages : std::vector<std::string>();
   }
   if (json.contains("absent")) {
     for (const std::string& name : texts_in(json, "absent", "a list of centers' names")) {

@@ -154,7 +154,7 @@ class Merger {
   }
 
   Grid take() { return std::move(grid_); }
-  Placement take_placement() { return grid_.placement ? *grid_.placement : std::move(placement_); }
+  [[nodiscard]] const Placement& placement() const { return grid_.placement ? *grid_.placement : placement_; }
 
  private:
   [[nodiscard]] std::int32_t place_of(std::int32_t branch) const {
@@ -562,7 +562,7 @@ Grid bus_branch_grid(const Grid& stated, const Topology& topology, Rules rules) 
 }
 
 Placement placement_of(const Grid& stated, Rules rules) {
-  return Merger(stated, topology_of(stated), rules).take_placement();
+  return Merger(stated, topology_of(stated), rules).placement();
 }
 
 std::vector<std::int32_t> closed_gauges(const Grid& model, const Snapshot& snapshot, Rules rules) {

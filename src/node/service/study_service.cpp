@@ -7,6 +7,7 @@
 #include <set>
 #include <unordered_map>
 
+#include "grid/model/names.hpp"
 #include "node/replica.hpp"
 #include "node/service/area_read.hpp"
 #include "study/forecast.hpp"
@@ -15,7 +16,8 @@
 namespace tieline::node {
 namespace {
 
-std::set<solver::OutageKey> keys_of(const std::vector<std::string>& ids, const solver::AreaSolver& solver) {
+std::set<solver::OutageKey> keys_of(const std::vector<std::string>& ids, const solver::AreaSolver& solver,
+                                    std::string_view member) {
   std::unordered_map<std::string_view, solver::OutageKey> known;
   for (auto key = solver.keys().begin(); const grid::Outage& outage : solver.model().outages) {
     known.emplace(outage.id, *key++);
@@ -26,9 +28,9 @@ std::set<solver::OutageKey> keys_of(const std::vector<std::string>& ids, const s
     const std::optional<std::uint64_t> key = found == known.end() ? parse_key(id) : raw(found->second);
     if (!key) {
       throw InputError(
-          fmt::format("outages: this center's list has no outage \"{}\"; name another center's by its key of 16 "
-                      "hexadecimal digits, or ask for \"all\"",
-                      id));
+          fmt::format("{}: this center's list has no outage \"{}\"; name another center's by its key of 16 "
+                      "hexadecimal digits{}",
+                      member, id, member == "outages" ? ", or ask for \"all\"" : ""));
     }
     keys.insert(solver::OutageKey{*key});
   }
@@ -69,6 +71,35 @@ void lay_on(const study::Study& beneath, center::StudyOrder& order) {
   }
 }
 
+void add_relief(const ReliefRequest& asked, const solver::AreaSolver& solver, center::StudyOrder& order) {
+  if (!order.absent().empty()) {
+    throw InputError("relieve: a plan is verified with every center, so a relief cannot do without an absent one");
+  }
+  if (asked.is_settled && !solver.physics().settles) {
+    throw InputError("relieve: this federation does not solve the settled stage");
+  }
+  const grid::Table table = asked.is_voltage ? grid::Table::bus : grid::Table::branch;
+  const std::optional<std::int32_t> position = grid::RowFinder(solver.model().grid).find(table, asked.element);
+  if (!position) {
+    throw InputError(
+        fmt::format("relieve: this center's model has no single {} \"{}\"; a center relieves only its own "
+                    "elements, and its own ends of ties",
+                    asked.is_voltage ? "bus" : "branch", asked.element));
+  }
+  center::ReliefOrder& relieve = *order.mutable_relieve();
+  relieve.set_is_voltage(asked.is_voltage);
+  relieve.set_position(*position);
+  relieve.set_wants_plan(asked.wants_plan);
+  if (asked.outage) {
+    const std::uint64_t key = raw(*keys_of({*asked.outage}, solver, "relieve").begin());
+    relieve.mutable_state()->set_outage(key);
+    relieve.mutable_state()->set_is_settled(asked.is_settled);
+    if (!order.all_outages() && std::ranges::count(order.outages(), key) == 0) {
+      order.add_outages(key);
+    }
+  }
+}
+
 center::StudyOrder order_for(const StudyRequest& request, const study::Study& beneath, study::Inputs inputs) {
   inputs.apply(request.changes, "changes");
   center::StudyOrder order;
@@ -79,7 +110,8 @@ center::StudyOrder order_for(const StudyRequest& request, const study::Study& be
   }
   order.set_changes(request.changes);
   order.set_all_outages(!request.outages);
-  for (const solver::OutageKey key : keys_of(request.outages.value_or(std::vector<std::string>()), *inputs.solver)) {
+  for (const solver::OutageKey key :
+       keys_of(request.outages.value_or(std::vector<std::string>()), *inputs.solver, "outages")) {
     order.add_outages(raw(key));
   }
   for (const CenterId center : std::set(request.absent.begin(), request.absent.end())) {
@@ -91,6 +123,9 @@ center::StudyOrder order_for(const StudyRequest& request, const study::Study& be
   }
   if (beneath.order) {
     lay_on(beneath, order);
+  }
+  if (request.relieve) {
+    add_relief(*request.relieve, *inputs.solver, order);
   }
   return order;
 }

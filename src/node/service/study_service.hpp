@@ -14,6 +14,14 @@
 
 namespace tieline::node {
 
+struct ReliefRequest {
+  bool is_voltage = false;
+  std::string element;                ///< As in a row of a snapshot.
+  std::optional<std::string> outage;  ///< As in `outages`.
+  bool is_settled = false;
+  bool wants_plan = true;
+};
+
 struct StudyRequest {
   SnapshotId snapshot{};
   std::optional<WallTime> forecast_for;
@@ -22,6 +30,7 @@ struct StudyRequest {
   std::optional<std::vector<std::string>> outages;
   std::optional<std::string> title;  ///< If it is to be shared.
   std::optional<study::StudyId> with;
+  std::optional<ReliefRequest> relieve;
   std::vector<CenterId> absent;
   std::chrono::milliseconds deadline = study::usual_deadline;
   std::optional<study::StudyId> id;  ///< Of every try of this call. Without it, the study gets a new one.

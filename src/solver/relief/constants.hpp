@@ -19,14 +19,16 @@ inline constexpr double least_lever_share = 0.01;
 
 /// A flow's are shares of its limit, and a voltage's are in pu.
 struct Margins {
-  double aim = 0;         ///< How far inside its limit a plan aims. Up to twice that is near enough.
-  double others = 0;      ///< The same for other limits, at first. A forecast that is out by less needs no second trial.
+  double aim = 0;     ///< How far inside its limit a plan aims. Up to twice that is near enough.
+  double others = 0;  ///< The same for other limits, at first. A forecast that is out by less needs no second trial.
   double negligible = 0;  ///< A forecast may pass a bound by this.
   double least_gain = 0;  ///< That is worth a trial, if it does not cure.
   double worse = 0;       ///< A standing violation is listed if a plan adds this.
 };
-inline constexpr Margins flow_margins{.aim = 0.01, .others = 0.002, .negligible = 1e-4, .least_gain = 1e-3, .worse = 0.02};
-inline constexpr Margins voltage_margins{.aim = 0.002, .others = 3e-4, .negligible = 1e-5, .least_gain = 1e-4, .worse = 0.005};
+inline constexpr Margins flow_margins{
+    .aim = 0.01, .others = 0.002, .negligible = 1e-4, .least_gain = 1e-3, .worse = 0.02};
+inline constexpr Margins voltage_margins{
+    .aim = 0.002, .others = 3e-4, .negligible = 1e-5, .least_gain = 1e-4, .worse = 0.005};
 /// Nor is a further trial worth it for less than this share of what has been gained.
 inline constexpr double least_further_gain = 0.02;
 

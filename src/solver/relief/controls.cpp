@@ -22,7 +22,9 @@ void set_room(Control& control, double low, double high) {
 class Listing {
  public:
   explicit Listing(const SolvedArea& area)
-      : merged_(area.grid()), stated_(grid::with_readings(area.solver().model().grid, area.readings())) {
+      : merged_(area.grid()),
+        moves_(area.moves()),
+        stated_(grid::with_readings(area.solver().model().grid, area.readings())) {
     if (stated_.equipment) {
       placement_ = grid::placement_of(stated_, area.solver().physics().rules);
     }
@@ -58,7 +60,7 @@ class Listing {
       const grid::Bus& bus = stated_.buses[row];
       for (const auto& [field, value] : {std::pair(Field::bus_pd, bus.pd_mw), {Field::bus_bs, bus.bs_mvar}}) {
         if (value != 0) {
-          add(field, row, value, stated_.equipment ? placement_.bus_of_node[row] : row);
+          add_drawing(field, row, value, stated_.equipment ? placement_.bus_of_node[row] : row);
         }
       }
     }
@@ -67,9 +69,7 @@ class Listing {
   void add_loads() {
     for (std::int32_t row = 0; row < std::ssize(stated_.equipment->loads); ++row) {
       if (const grid::Load& load = stated_.equipment->loads[row]; load.in_service) {
-        Control& control = add(Field::load_p, row, load.p_mw, placement_.bus_of_load[row]);
-        control.current_share = load.p_current;
-        control.impedance_share = load.p_impedance;
+        add_drawing(Field::load_p, row, load.p_mw, placement_.bus_of_load[row], load);
       }
     }
   }
@@ -81,7 +81,8 @@ class Listing {
     }
     for (std::int32_t row = 0; row < std::ssize(stated_.equipment->shunts); ++row) {
       if (const grid::Shunt& shunt = stated_.equipment->shunts[row]; shunt.in_service) {
-        set_steps(add(Field::shunt_b, row, shunt.b_mvar, placement_.bus_of_shunt[row]), shunt.position, steps[row]);
+        set_steps(add_drawing(Field::shunt_b, row, shunt.b_mvar, placement_.bus_of_shunt[row]), shunt.position,
+                  steps[row]);
       }
     }
   }
@@ -91,12 +92,13 @@ class Listing {
     if (present == steps.end()) {
       return;
     }
-    for (const double present_mvar = present->move; Control::Step& step : steps) {
+    for (const double present_mvar = present->move; Control::Step & step : steps) {
       step.move -= present_mvar;
     }
     std::ranges::sort(steps, {}, &Control::Step::move);
     set_room(control, control.value + steps.front().move, control.value + steps.back().move);
     control.steps = std::move(steps);
+    control.position = position;
   }
 
   /// How far a branch's tap changers can take its ratio and shift from where they stand.
@@ -165,7 +167,18 @@ class Listing {
     return controls_.emplace_back(Control{.field = field, .index = index, .value = value, .place = place});
   }
 
+  Control& add_drawing(Field field, std::int32_t index, double value, grid::BusIndex bus, const grid::Load& load = {}) {
+    Control& control = add(field, index, value, 0);
+    control.draw = draw_of(field, bus, load);
+    if (const grid::TableRow row{grid::info(field).table, index}; std::ranges::binary_search(worked_, row)) {
+      control.after_schemes = draws_after(merged_, moves_, row);
+    }
+    return control;
+  }
+
   const grid::Grid& merged_;
+  Moves moves_;
+  std::vector<grid::TableRow> worked_ = worked_by(merged_, moves_);
   grid::Grid stated_;
   grid::Placement placement_;
   std::vector<Control> controls_;
@@ -220,15 +233,15 @@ class Effects {
   }
 
   [[nodiscard]] std::optional<Effect> at_bus(const Control& control) const {
-    const std::optional<Node> bus = model_.in_island(&Selection::buses, control.place);
-    if (!bus || network_.energised[*bus] == 0) {
-      return std::nullopt;
+    Effect effect;
+    for (const Draw& draw : island_.is_after_outage() && control.after_schemes ? std::span(*control.after_schemes)
+                                                                               : std::span(&control.draw, 1)) {
+      if (const std::optional<Node> bus = model_.in_island(&Selection::buses, draw.bus);
+          bus && network_.energised[*bus] != 0) {
+        effect.side.push_back(injected(*bus, -draw.at(island_.state().vm[*bus]) / network_.base_mva));
+      }
     }
-    const double vm = island_.state().vm[*bus];
-    const bool is_shunt = control.field == Field::bus_bs || control.field == Field::shunt_b;
-    const Complex power = is_shunt ? Complex(0, vm * vm)
-                                   : -1 - control.current_share * (vm - 1) - control.impedance_share * (vm * vm - 1);
-    return Effect{{injected(*bus, power / network_.base_mva)}};
+    return effect.side.empty() ? std::nullopt : std::optional(std::move(effect));
   }
 
   [[nodiscard]] std::optional<Effect> of_transformer(const Control& control) const {

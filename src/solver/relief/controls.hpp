@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "solver/relief/draws.hpp"
 #include "solver/relief/limits.hpp"
 #include "solver/relief/solved_area.hpp"
 
@@ -26,11 +27,12 @@ struct Control {
   double down = no_range;
   double up = no_range;
   std::vector<Step> steps;
+  std::int32_t position = 0;  ///< Among those.
 
-  /// A position in the area's buses or generators, as the solver has them, or a branch's number.
+  /// A unit's row, or a branch's number.
   std::int32_t place = 0;
-  double current_share = 0;  ///< Of a load, like the next.
-  double impedance_share = 0;
+  Draw draw;                                       ///< Of a load or a shunt.
+  std::optional<std::vector<Draw>> after_schemes;  ///< In its place, where those of the relieved state work it.
 };
 
 /// Those that are in service.
@@ -40,7 +42,7 @@ Element element_of(const SolvedArea& area, const center::ReliefOrder& order);
 
 /// Of one unit of a control's field, in one state.
 struct Effect {
-  std::array<std::pair<Node, Pair>, 2> side{};
+  std::vector<std::pair<Node, Pair>> side;
   int line = -1;  ///< A tap or shift changes the voltage that this line's from end sees,
   Pair behind;    ///< by so much.
 

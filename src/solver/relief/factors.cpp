@@ -37,9 +37,8 @@ std::vector<Pair> weights_of_value(const Limit& limit, const LinearIsland& islan
   return limit.weights(limit.scale * (limit.is_flow() ? limit.direction(limit.z) : 1), island.network().node_count());
 }
 
-Factors::Relieved describe(const Limit& limit, const LinearIsland& island) {
-  Factors::Relieved relieved{.value = limit.value(),
-                             .should_rise = limit.name.first == center::VIOLATION_KIND_LOW_VOLTAGE};
+RelievedValue describe(const Limit& limit, const LinearIsland& island) {
+  RelievedValue relieved{.value = limit.value(), .should_rise = limit.name.first == center::VIOLATION_KIND_LOW_VOLTAGE};
   if (limit.is_flow()) {
     relieved.unit = limit.unit;
   }
@@ -122,7 +121,6 @@ std::optional<peer::Multipliers> find_multipliers(const SolvedArea& area, const 
 
 peer::Multipliers multipliers_for(const peer::Multipliers& all, const peer::Outline& outline) {
   peer::Multipliers own;
-  *own.mutable_state() = all.state();
   for (int place = 0; place < all.ties_size(); ++place) {
     if (std::ranges::count(outline.halves(), all.ties(place), &peer::Half::id) > 0) {
       own.set_island(all.island());

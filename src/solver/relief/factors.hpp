@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "solver/relief/controls.hpp"
+#include "solver/results/relief_report.hpp"
 
 namespace tieline::solver {
 
@@ -16,24 +17,18 @@ std::vector<const peer::Tangent*> tangents_in(const PerCenter<peer::Tangents>& o
 /// The transposed solve, at the center that has the element. Nothing if the state has no solution or lacks it.
 std::optional<peer::Multipliers> find_multipliers(const SolvedArea& area, const center::ReliefOrder& order,
                                                   const PerCenter<peer::Tangents>& others);
-/// Only those of the halves in that outline.
+/// Only those of the halves in that outline, and without the `state`.
 peer::Multipliers multipliers_for(const peer::Multipliers& all, const peer::Outline& outline);
 
 struct Factors {
-  struct Relieved {
-    double value = 0;
-    std::optional<double> limit;
-    std::optional<grid::FlowUnit> unit;  ///< Unset for a voltage.
-    bool should_rise = false;
-  };
   struct OfControl {
     Control control;
     double factor = 0;
   };
 
-  std::optional<Relieved> relieved;  ///< At the center that has the element.
-  std::vector<OfControl> controls;   ///< The most useful first.
-  std::vector<double> ties;          ///< By the area's half ties: of a MW that is injected at the X-node.
+  std::optional<RelievedValue> relieved;  ///< At the center that has the element.
+  std::vector<OfControl> controls;        ///< The most useful first.
+  std::vector<double> ties;               ///< By the area's half ties: of a MW that is injected at the X-node.
 };
 
 /// `order` is null at any other center.

@@ -55,7 +55,9 @@ std::vector<bool> joined_to(Node bus, const Network& network) {
 }  // namespace
 
 EndFlow flow_at(const LinearIsland& island, const Line& line, bool at_to_end) {
-  const auto terminal = [&](Node node) { return Terminal{island.interior().voltages()[node], island.state().vm[node]}; };
+  const auto terminal = [&](Node node) {
+    return Terminal{island.interior().voltages()[node], island.state().vm[node]};
+  };
   return at_to_end ? end_flow(line.y_tt, line.y_tf, terminal(line.to), terminal(line.from))
                    : end_flow(line.y_ff, line.y_ft, terminal(line.from), terminal(line.to));
 }

@@ -34,7 +34,9 @@ struct Limit {
   [[nodiscard]] double measure() const { return measure(z); }
   /// An excess is a share of this.
   [[nodiscard]] double size() const { return is_flow() ? bound : 1; }
-  [[nodiscard]] double excess(Complex at) const { return std::isfinite(bound) ? (measure(at) - bound) / size() : -bound; }
+  [[nodiscard]] double excess(Complex at) const {
+    return std::isfinite(bound) ? (measure(at) - bound) / size() : -bound;
+  }
   [[nodiscard]] double excess() const { return excess(z); }
   /// As a violation gives it.
   [[nodiscard]] double value() const { return std::abs(measure()) * scale; }
@@ -57,7 +59,7 @@ std::array<Limit, 2> reactive_limits_of(const LinearIsland& island, Node plant);
 
 /// A line, or a bus with those that closed switches join to it, in the area's buses and branches.
 struct Element {
-  grid::BusIndex bus = 0;  ///< Or that of the line's from end.
+  grid::BusIndex bus = 0;              ///< Or that of the line's from end.
   std::optional<std::int64_t> branch;  ///< Its number.
 };
 

@@ -6,7 +6,10 @@
 namespace tieline::solver {
 
 LinearIsland::LinearIsland(const AreaIsland& island, Interior solved, bool after_outage)
-    : model_(island.model), interior_(std::move(solved)), by_slack_(interior_.network().node_count()) {
+    : model_(island.model),
+      interior_(std::move(solved)),
+      is_after_outage_(after_outage),
+      by_slack_(interior_.network().node_count()) {
   interior_.evaluate();
   interior_.refactor();
   const std::vector<FlowLimits> limits = line_limits(*model_.grid, island.result);
@@ -88,7 +91,8 @@ peer::Multipliers LinearIsland::boundary_multipliers(std::vector<Pair> weights) 
 }
 
 std::vector<Pair> LinearIsland::multipliers(std::vector<Pair> weights) const {
-  const std::vector<double> own = boundary_ ? boundary_->own_part(transposed_at_boundary(weights)) : std::vector<double>();
+  const std::vector<double> own =
+      boundary_ ? boundary_->own_part(transposed_at_boundary(weights)) : std::vector<double>();
   return multipliers(std::move(weights), own);
 }
 

@@ -29,6 +29,7 @@ class LinearIsland {
   [[nodiscard]] const Network& network() const { return interior_.network(); }
   [[nodiscard]] const State& state() const { return interior_.state(); }
   [[nodiscard]] const Interior& interior() const { return interior_; }
+  [[nodiscard]] bool is_after_outage() const { return is_after_outage_; }
   /// The limits that apply in this state.
   [[nodiscard]] const Thresholds& thresholds() const { return thresholds_; }
   /// Of the live halves.
@@ -57,9 +58,10 @@ class LinearIsland {
 
   IslandModel model_;
   Interior interior_;
+  bool is_after_outage_;
   Thresholds thresholds_;
-  std::vector<Pair> by_slack_;          ///< b, after the forward solve.
-  std::vector<Pair> against_slack_;     ///< A^-1 b.
+  std::vector<Pair> by_slack_;                 ///< b, after the forward solve.
+  std::vector<Pair> against_slack_;            ///< A^-1 b.
   std::optional<BoundaryEquations> boundary_;  ///< Unset if no half is live.
 };
 

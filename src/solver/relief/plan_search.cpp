@@ -17,7 +17,8 @@ void add(const Limit::Name& name, double measure, google::protobuf::RepeatedPtrF
 }
 
 const Control::Step& nearest_step(const Control& control, double move) {
-  return *std::ranges::min_element(control.steps, {}, [=](const Control::Step& step) { return std::abs(step.move - move); });
+  return *std::ranges::min_element(control.steps, {},
+                                   [=](const Control::Step& step) { return std::abs(step.move - move); });
 }
 
 }  // namespace
@@ -163,15 +164,16 @@ std::optional<grid::Snapshot> PlanSearch::next() {
   std::vector<double> moves = rounded(std::move(proposal->moves));
   const double least_gain = std::max(margins.least_gain, relief::least_further_gain * (first_excess_ - best_.excess));
   const bool may_cure = proposal->excess <= 0 && (!best_.plan.is_cured() || cost_of(moves) < best_.cost);
-  const bool may_gain = !best_.plan.is_cured() && (best_.new_excess > 0 || proposal->excess < best_.excess - least_gain);
+  const bool may_gain =
+      !best_.plan.is_cured() && (best_.new_excess > 0 || proposal->excess < best_.excess - least_gain);
   if ((!may_cure && !may_gain) || cost_of(moves) == 0 || std::ranges::count(tried_, moves) > 0) {
     return std::nullopt;
   }
   return readings_of(tried_.emplace_back(std::move(moves)));
 }
 
-void PlanSearch::take(const SolvedArea* trial) {
-  States states = trial != nullptr ? states_of(*trial) : States();
+void PlanSearch::take(const std::optional<SolvedArea>& trial) {
+  States states = trial ? states_of(*trial) : States();
   // The others' tangents fit only while the same ties are live.
   const auto has_same_ties = [](const State& one, const State& other) {
     return one.island.tie_ids() == other.island.tie_ids();

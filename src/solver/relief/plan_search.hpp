@@ -20,8 +20,8 @@ class PlanSearch {
 
   /// The readings to try next, on top of the study's own. Nothing once the search has ended.
   [[nodiscard]] std::optional<grid::Snapshot> next();
-  /// The study with those. It is null if its base case has no solution.
-  void take(const SolvedArea* trial);
+  /// The study with those. It is unset if its base case has no solution.
+  void take(const std::optional<SolvedArea>& trial);
 
   /// Of the best trial, like the next.
   [[nodiscard]] grid::Snapshot readings() const { return readings_of(best_.moves); }

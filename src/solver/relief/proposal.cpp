@@ -163,7 +163,10 @@ class Program {
     std::vector<Pair> side(state.island->network().node_count());
     for (std::size_t lever = 0; lever < levers_.size(); ++lever) {
       const double change = (move_of(lever) - from_[lever]) * levers_[lever].per_pu;
-      for (const auto& [node, added] : state.effects[lever].value_or(Effect()).side) {
+      if (change == 0 || !state.effects[lever]) {
+        continue;
+      }
+      for (const auto& [node, added] : state.effects[lever]->side) {
         side[node] = {side[node].p + change * added.p, side[node].q + change * added.q};
       }
     }
@@ -236,7 +239,9 @@ class Program {
     const double move = move_of(place) * lever.per_pu;
     const auto& steps = lever.control.steps;
     const auto above = std::ranges::lower_bound(steps, move - rounding_pu * lever.per_pu, {}, &Control::Step::move);
-    const auto fix = [&](const Control::Step& step) { bound(place, step.move / lever.per_pu, step.move / lever.per_pu); };
+    const auto fix = [&](const Control::Step& step) {
+      bound(place, step.move / lever.per_pu, step.move / lever.per_pu);
+    };
     if (above == steps.begin() || above == steps.end() || above->move < move + rounding_pu * lever.per_pu) {
       fix(above == steps.end() ? steps.back() : *above);
       return true;
@@ -289,7 +294,7 @@ std::vector<Lever> levers_for(const Limit& relieved, const LinearIsland& island,
 }
 
 std::optional<ProposedMoves> propose(std::span<const Lever> levers, std::span<const PlanTerms> states,
-                                std::span<const double> from, double budget) {
+                                     std::span<const double> from, double budget) {
   return levers.empty() ? std::nullopt : Program(levers, states, from, budget).solve();
 }
 

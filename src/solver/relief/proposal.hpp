@@ -3,8 +3,8 @@
 // The moves that would cure a violation if the network were linear about one solved point.
 //
 // The program has the balance, the relieved element's limits and, as forecasts show that they would be passed, other
-// limits of the area. Each such row takes one transposed solve. Every limit can be passed at a price, so there is always
-// a solution: the relieved one for much more than any useful move costs, and the others for much more again.
+// limits of the area. Each such row takes one transposed solve. Every limit can be passed at a price, so there is
+// always a solution: the relieved one for much more than any useful move costs, and the others for much more again.
 
 #include <optional>
 #include <vector>
@@ -28,7 +28,8 @@ struct Lever {
 };
 
 /// For a flow, the units that run in the base case. For a voltage, also the setpoints and shunts that it feels.
-std::vector<Lever> levers_for(const Limit& relieved, const LinearIsland& island, const LinearIsland& base_case, std::span<const Control> controls);
+std::vector<Lever> levers_for(const Limit& relieved, const LinearIsland& island, const LinearIsland& base_case,
+                              std::span<const Control> controls);
 
 /// What a plan must keep to in one state.
 struct PlanTerms {
@@ -51,6 +52,6 @@ struct ProposedMoves {
 
 /// The relieved state is first. Those are the states after the moves `from`, and the moves may cost up to `budget`.
 std::optional<ProposedMoves> propose(std::span<const Lever> levers, std::span<const PlanTerms> states,
-                                std::span<const double> from, double budget);
+                                     std::span<const double> from, double budget);
 
 }  // namespace tieline::solver

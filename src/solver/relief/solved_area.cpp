@@ -56,6 +56,16 @@ SolvedArea::SolvedArea(std::shared_ptr<const AreaSolver> solver, grid::Snapshot 
   islands_ = division_->islands_in(base, *saved_);
 }
 
+// Each island's state has those of the whole area, or none.
+Moves SolvedArea::moves() const {
+  for (const center::OutageState& state : relieved_.states) {
+    if (const auto& saved = state.has_batch() ? state.batch().moves() : state.saved().moves(); !saved.empty()) {
+      return load_moves(saved);
+    }
+  }
+  return {};
+}
+
 const AreaIsland* SolvedArea::island(std::uint32_t number) const {
   const auto found = std::ranges::find(islands_.all, number, &AreaIsland::number);
   return found == islands_.all.end() || found->saved == nullptr ? nullptr : &*found;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "proto/relief.pb.h"
+#include "solver/controls/moves.hpp"
 #include "solver/islands/division.hpp"
 #include "solver/relief/linear_island.hpp"
 
@@ -35,6 +36,8 @@ class SolvedArea {
   /// The relieved state has a solution.
   [[nodiscard]] bool is_solved() const { return !relieved().has_outage() || relieved_.outage; }
   [[nodiscard]] const peer::ReliefState& relieved() const { return relieved_.name; }
+  /// Of the devices, in that state.
+  [[nodiscard]] Moves moves() const;
 
   /// Each is null unless the island has a solution in the base case.
   [[nodiscard]] const AreaIsland* island(std::uint32_t number) const;
