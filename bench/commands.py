@@ -233,6 +233,7 @@ class Tour:
         relief = {"snapshot": 1, "outages": "all", "relieve": {"kind": "flow", "element": branch}}
         done = replica.succeed("POST", "/v1/studies", json.dumps(relief).encode()).json()["study"]
         studies.get(done)
+        yield Step("relieve", lambda turn: self.run("relieve", self.center, turn, "--branch", branch))
 
         def view(part: str) -> Step:
             return Step(f"GET /v1/studies/ID{part}", lambda _: self.call("GET", f"/v1/studies/{done}{part}"))

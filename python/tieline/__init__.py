@@ -5,7 +5,7 @@ from tieline.answers import AlarmSummary, Area, Caution, Fit, LastState, Outcome
 from tieline.client import Client
 from tieline.constraints import Acknowledged, Constraints, Estimate, Handover
 from tieline.replicas import Refused, TielineError, Unavailable
-from tieline.studies import Differences, Study, StudyArea, StudyFailed
+from tieline.studies import Differences, Relief, Study, StudyArea, StudyFailed
 
 __all__ = [
     "Acknowledged",
@@ -24,6 +24,7 @@ __all__ = [
     "Outcome",
     "Refused",
     "Registration",
+    "Relief",
     "Solution",
     "Study",
     "StudyArea",

@@ -1,7 +1,8 @@
-"""What-if, look-ahead and advisory studies. None is ever a solution."""
+"""What-if, look-ahead, shared and advisory studies, and relief. None is ever a solution."""
 
 from __future__ import annotations
 
+import io
 import json
 import secrets
 from collections.abc import Sequence
@@ -22,7 +23,10 @@ Rows: TypeAlias = str | PathLike[str] | pd.DataFrame
 """A file like a snapshot's, or a DataFrame with its columns. It needs no row `end`."""
 
 SILENCE_S = 15
-LISTED = "study asked_at snapshot state reason advisory absent equivalent_age_s forecast_for automatic has_changes"
+LISTED = (
+    "study asked_at snapshot state reason advisory absent equivalent_age_s forecast_for automatic has_changes"
+    " asker title with changed_by has_relief"
+)
 
 
 class StudyFailed(TielineError):
@@ -45,6 +49,11 @@ class Marks:
     """The other centers. Their violations and lost load are in no view, and the study may give them new ones."""
     scope: str
     """The same, as a sentence for people."""
+    asker: str | None
+    title: str | None
+    """If it is shared."""
+    changed_by: tuple[str, ...]
+    """The centers whose changes are applied."""
 
     @property
     def absent(self) -> tuple[str, ...]:
@@ -55,7 +64,10 @@ def _marks(answer: Any) -> dict[str, Any]:
     # While a center is being upgraded, its replicas tell neither of these.
     others = tuple(answer["not_assessed"]) if "not_assessed" in answer else None
     scope = {"not_assessed": others, "scope": answer.get("scope", "Other centers are NOT ASSESSED.")}
-    return {name: answer[name] for name in ("study", "advisory", "equivalent_age_s")} | scope
+    sharing = {name: answer.get(name) for name in ("asker", "title")} | {
+        "changed_by": tuple(answer.get("changed_by", ()))
+    }
+    return {name: answer[name] for name in ("study", "advisory", "equivalent_age_s")} | scope | sharing
 
 
 def _marked(frame: pd.DataFrame, answer: Any) -> pd.DataFrame:
@@ -86,10 +98,62 @@ class Differences(Marks):
     """The study's."""
 
 
-def _frame(rows: list[Any], columns: str) -> pd.DataFrame:
-    """By its first column. It has those columns even with no rows."""
+def _rows(rows: list[Any], columns: str) -> pd.DataFrame:
+    """It has those columns even with no rows."""
     names = list(dict.fromkeys([*columns.split(), *(name for row in rows for name in row)]))
-    return pd.DataFrame(rows, columns=names).set_index(names[0])
+    return pd.DataFrame(rows, columns=names)
+
+
+def _frame(rows: list[Any], columns: str) -> pd.DataFrame:
+    """The same, by its first column."""
+    return _rows(rows, columns).set_index(columns.split()[0])
+
+
+@dataclass(frozen=True, eq=False)
+class Relief(Marks):
+    """At a center that did not ask, only `contingency`, `factors` and `ties` are not None."""
+
+    kind: Literal["flow", "voltage"] | None
+    element: int | None
+    contingency: str | None
+    value: float | None
+    limit: float | None
+    unit: str | None
+    factors: pd.DataFrame
+    """This center's controls, the most useful first, each with the derivative of `value` and its room."""
+    ties: pd.DataFrame
+    """The factor of a MW injected at the border."""
+    plan: pd.DataFrame | None
+    """Changes as `Studies.run` takes them, with the study's own."""
+    moves: pd.DataFrame | None
+    """What the plan adds to the study's own changes."""
+    after: float | None
+    """The value in an AC solve with the plan."""
+    cured: bool | None
+    new_violations: pd.DataFrame | None
+    """This center's with the plan, in the base case and after that outage only."""
+    worsened: pd.DataFrame | None
+    obstacles: pd.DataFrame | None
+    """The limits that hold the plan back."""
+
+    @classmethod
+    def of(cls, answer: Any) -> Relief:
+        plan = answer["plan"]
+        figures = "kind", "element", "contingency", "value", "limit", "unit", "after", "cured"
+        limits = {
+            name: plan and _marked(_rows(answer[name], "kind element contingency value limit"), answer)
+            for name in ("new_violations", "worsened", "obstacles")
+        }
+        return cls(
+            **_marks(answer),
+            **{name: answer[name] for name in figures},
+            factors=_rows(answer["factors"], "table element field factor value down up"),
+            ties=_frame(answer["ties"], "id peer factor"),
+            plan=plan
+            and pd.read_csv(io.StringIO(plan["changes"]), dtype=str, keep_default_na=False).query("table != 'end'"),
+            moves=plan and _rows(plan["moves"], "table element field from to"),
+            **limits,
+        )
 
 
 @dataclass(frozen=True, eq=False)
@@ -148,6 +212,10 @@ class Study(Marks):
             buses=_frame(answer.get("buses", []), "bus vm_pu published_vm_pu"),
         )
 
+    def relief(self) -> Relief:
+        """Of a study that has one, also if another center has shared it."""
+        return Relief.of(self._read("relief", False))
+
     def _read(self, view: str, settled: bool, **parameters: str | int | None) -> Any:
         return self._replicas.get(
             f"/v1/studies/{self.study}/{view}", stage="settled" if settled else None, **parameters
@@ -183,27 +251,73 @@ class Studies:
         absent: str | Sequence[str] = (),
         forecast_for: datetime | None = None,
         deadline_s: float | None = None,
+        share: str | None = None,
+        with_study: str | None = None,
     ) -> Study:
         """Solves a stored snapshot with this center's changes, and waits for that. Raises `StudyFailed`.
 
-        `outages` are names from this center's list, or "all" for those of every center.
+        `outages` are names from this center's list and any center's keys, or "all". Under the title `share`, every
+        center reads its own results. The changes of the shared study `with_study` stay applied, and "latest" is then
+        its snapshot.
         """
-        if snapshot == "latest":
-            snapshot = self._replicas.get("/v1/solutions/latest")["solution"]["snapshot"]
-        text = None if changes is None else _content(changes).decode()
         order = {
-            "snapshot": int(snapshot),
-            "changes": text,
             "outages": "all" if isinstance(outages, str) and outages == "all" else _listed(outages),
             "absent": _listed(absent),
             "forecast_for": forecast_for and _time_text(forecast_for),
-            "deadline_s": deadline_s,
         }
+        return self.get(self._start(snapshot, changes, deadline_s, share, with_study, order))
+
+    def relieve(
+        self,
+        kind: Literal["flow", "voltage"],
+        element: int | str,
+        contingency: str | None = None,
+        *,
+        snapshot: int | Literal["latest"] = "latest",
+        changes: Rows | None = None,
+        settled: bool = False,
+        plan: bool = True,
+        deadline_s: float | None = None,
+        share: str | None = None,
+        with_study: str | None = None,
+    ) -> Relief:
+        """Finds the factors and a verified plan for an own element, in the base case or after any center's outage.
+
+        The first three are as in a row of `Client.constraints`, and the others as in `run`.
+        """
+        wanted = {
+            "kind": kind,
+            "element": element if isinstance(element, str) else int(element),
+            "contingency": None if pd.isna(contingency) else contingency,
+            "stage": "settled" if settled else "instant",
+            "plan": plan,
+        }
+        return self.get(self._start(snapshot, changes, deadline_s, share, with_study, {"relieve": wanted})).relief()
+
+    def _start(
+        self,
+        snapshot: int | Literal["latest"],
+        changes: Rows | None,
+        deadline_s: float | None,
+        share: str | None,
+        with_study: str | None,
+        order: dict[str, Any],
+    ) -> str:
+        if snapshot == "latest" and with_study is not None:
+            snapshot = self._replicas.get(f"/v1/studies/{quote(with_study, safe='')}")["snapshot"]
+        elif snapshot == "latest":
+            snapshot = self._replicas.get("/v1/solutions/latest")["solution"]["snapshot"]
+        text = None if changes is None else _content(changes).decode()
+        given = {
+            "snapshot": int(snapshot),
+            "changes": text,
+            "deadline_s": deadline_s,
+            "share": share,
+            "with": with_study,
+        }
+        order = order | {name: value for name, value in given.items() if value is not None}
         if text is not None and not text.endswith("\n"):
             order["changes_from_file"] = True
-        return self.get(self._start(order))
-
-    def _start(self, order: dict[str, Any]) -> str:
         key, body = {"key": secrets.token_hex(12)}, json.dumps(order).encode()  # So all tries give one study.
         answer = self._replicas.open("POST", "/v1/studies", key, body=body, silence_s=SILENCE_S)
         return str(answer.json()["study"])
@@ -229,9 +343,13 @@ class Studies:
             _replicas=self._replicas,
         )
 
-    def recent(self, count: int = 100, *, snapshot: int | None = None, advisory: bool | None = None) -> pd.DataFrame:
-        """By ID, the newest first."""
-        rows = self._replicas.get("/v1/studies", limit=count, snapshot=snapshot, advisory=advisory)["studies"]
+    def recent(
+        self, count: int = 100, *, snapshot: int | None = None, advisory: bool | None = None, shared: bool | None = None
+    ) -> pd.DataFrame:
+        """By ID, the newest first, with those that other centers have shared."""
+        rows = self._replicas.get("/v1/studies", limit=count, snapshot=snapshot, advisory=advisory, shared=shared)[
+            "studies"
+        ]
         return pd.DataFrame(rows, columns=LISTED.split()).set_index("study")
 
     def set_forecast(self, time: datetime, readings: Rows) -> None:

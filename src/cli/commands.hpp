@@ -46,7 +46,7 @@ void add_constraints(CLI::App& app);
 void add_alarms(CLI::App& app);
 void add_causes(CLI::App& app);
 void add_history(CLI::App& app);
-void add_study(CLI::App& app);  ///< And forecast and advisory.
+void add_study(CLI::App& app);  ///< And relieve, forecast and advisory.
 void add_token(CLI::App& app);  ///< In access, like the next.
 void add_audit(CLI::App& app);
 void add_recover(CLI::App& app);

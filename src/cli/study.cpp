@@ -1,10 +1,11 @@
-// The commands study, forecast and advisory.
+// The commands study, relieve, forecast and advisory.
 
 #include <fmt/format.h>
 
 #include "base/check.hpp"
 #include "cli/commands.hpp"
 #include "cli/options.hpp"
+#include "cli/relief_choice.hpp"
 #include "cli/replica_discovery.hpp"
 #include "cli/study_report.hpp"
 #include "cli/user_tables.hpp"
@@ -28,6 +29,9 @@ struct StudyOptions {
   std::vector<std::string> absent;
   std::optional<std::string> forecast_for;
   std::optional<double> deadline_s;
+  std::optional<std::string> title;
+  std::optional<std::string> with;
+  std::optional<ReliefChoice> relieve;
   std::optional<std::string> earlier;
   bool list = false;
   StudyView view;
@@ -57,8 +61,29 @@ Json expect_of_file(const Response& response, std::string_view remote_name, cons
   return expect(response);
 }
 
-std::string order_of(const StudyOptions& options, std::uint64_t snapshot) {
+std::uint64_t snapshot_of(ReplicaClient& replica_client, const StudyOptions& options) {
+  if (options.snapshot != 0) {
+    return options.snapshot;
+  }
+  if (!options.with) {
+    return read_solution(replica_client, 0, "", Client::usual_timeout).at("solution").at("snapshot");
+  }
+  replica_client.find_one_that_answers();
+  return expect(replica_client.get("/v1/studies/" + escape(*options.with), Client::usual_timeout)).at("snapshot");
+}
+
+std::string order_of(ReplicaClient& replica_client, const StudyOptions& options) {
+  const std::uint64_t snapshot = snapshot_of(replica_client, options);
   Json order{{"snapshot", snapshot}, {"absent", options.absent}};
+  if (options.relieve) {
+    order["relieve"] = what_to_relieve(replica_client, *options.relieve, snapshot);
+  }
+  if (options.title) {
+    order["share"] = *options.title;
+  }
+  if (options.with) {
+    order["with"] = *options.with;
+  }
   if (options.file) {
     const std::string text = read_table_text(*options.file);
     order["changes"] = text;
@@ -99,12 +124,7 @@ void run_study(const StudyOptions& options) {
   } else if (options.earlier) {
     report_study(replica_client, *options.earlier, options.view);
   } else {
-    const std::uint64_t snapshot = options.snapshot != 0 ? options.snapshot
-                                                         : read_solution(replica_client, 0, "", Client::usual_timeout)
-                                                               .at("solution")
-                                                               .at("snapshot")
-                                                               .get<std::uint64_t>();
-    const Response started = start_study(replica_client, order_of(options, snapshot));
+    const Response started = start_study(replica_client, order_of(replica_client, options));
     report_study(replica_client, expect_of_file(started, "changes", options.file.value_or("changes")).at("study"),
                  options.view);
   }
@@ -189,33 +209,71 @@ void add_advisory(CLI::App& app) {
   command.callback([options] { run_advisory(*options); });
 }
 
+/// Gives the options.
+std::vector<CLI::Option*> declare_order(CLI::App& command, StudyOptions& options) {
+  CLI::Option* file = command.add_option("--changes", options.file, "Rows as in a snapshot's file, with the header");
+  std::vector<CLI::Option*> declared{
+      command.add_option("id", options.snapshot, "The snapshot, published or not. Default: the latest solution's")
+          ->check(positive_id()),
+      file,
+      command.add_option("--set", options.rows, "One such row, as in branch,12,status,0; may be repeated")
+          ->excludes(file),
+      command.add_option("--share", options.title, "A title, under which every center reads its own results"),
+      command.add_option("--with", options.with, "A shared study, whose changes stay applied, and its snapshot"),
+      command.add_option("--for", options.forecast_for, "Use the centers' forecasts for this time"),
+      command.add_option("--deadline", options.deadline_s, "Seconds after which it fails. Default: 300")
+          ->check(seconds_from(1))};
+  for (CLI::Option* option : declared) {
+    option->allow_extra_args(false);
+  }
+  return declared;
+}
+
+void add_relieve(CLI::App& app) {
+  const auto options = std::make_shared<StudyOptions>();
+  ReliefChoice& choice = options->relieve.emplace();
+  CLI::App& command = *app.add_subcommand(
+      "relieve", "Find which controls relieve a constraint, by default the worst, and verify a plan");
+  options->where.declare(command);
+  declare_order(command, *options);
+  CLI::Option* id = command.add_option("--constraint", choice.id, "Its id, as `constraints` prints it");
+  CLI::Option* branch = command.add_option("--branch", choice.branch, "A number or name, for its flow")->excludes(id);
+  command.add_option("--bus", choice.bus, "A number or name, for its voltage")->excludes(id, branch);
+  CLI::Option* after = command.add_option(
+      "--after", choice.outage, "An own outage's name, or any center's key. Default: the state that violates it");
+  command.add_flag("--settled", choice.is_settled, "Once that outage has settled")->needs(after);
+  command.add_flag("--now", choice.is_now, "In the base case")->excludes(after);
+  CLI::Option* no_plan = command.add_flag("--factors-only", choice.wants_no_plan, "Make no plan, which is quicker");
+  command.add_option("--save", options->view.plan_file, "Write the plan to this file, for `study --changes`")
+      ->excludes(no_plan);
+  options->view.rows = 5;
+  add_rows_option(command, options->view.rows);
+  command.add_flag("--json", options->view.json, "Print the study as JSON, with its relief, area and differences");
+  command.callback([options] { run_study(*options); });
+}
+
 }  // namespace
 
 void add_study(CLI::App& app) {
   const auto options = std::make_shared<StudyOptions>();
   CLI::App& command = *app.add_subcommand("study", "Try changes on a stored snapshot, with nothing published");
   options->where.declare(command);
-  CLI::Option* file = command.add_option("--changes", options->file, "Rows as in a snapshot's file, with the header");
+  std::vector<CLI::Option*> of_a_new_study = declare_order(command, *options);
   CLI::Option* outages = command.add_option(
-      "--outage", options->outages, "Only this one of the center's own; may be repeated. Default: every center's");
-  CLI::Option* list = command.add_flag("--list", options->list, "List the center's studies instead");
+      "--outage", options->outages, "Only this one, by an own name or any center's key; may be repeated. Default: all");
+  of_a_new_study.insert(
+      of_a_new_study.end(),
+      {outages, command.add_flag("--base-case", options->base_case, "No outages")->excludes(outages),
+       command.add_option("--absent", options->absent, "A center to do without, which makes the study advisory")});
+  CLI::Option* list = command.add_flag("--list", options->list, "List the center's studies and shared ones instead");
   CLI::Option* earlier =
-      command.add_option("--open", options->earlier, "Show this earlier study instead")->excludes(list);
-  for (CLI::Option* of_a_new_study :
-       {command.add_option("id", options->snapshot, "The snapshot, published or not. Default: the latest solution's")
-            ->check(positive_id()),
-        file,
-        command.add_option("--set", options->rows, "One such row, as in branch,12,status,0; may be repeated")
-            ->excludes(file),
-        outages, command.add_flag("--base-case", options->base_case, "No outages")->excludes(outages),
-        command.add_option("--absent", options->absent, "A center to do without, which makes the study advisory"),
-        command.add_option("--for", options->forecast_for, "Use the centers' forecasts for this time"),
-        command.add_option("--deadline", options->deadline_s, "Seconds after which it fails. Default: 300")
-            ->check(seconds_from(1))}) {
-    of_a_new_study->allow_extra_args(false)->excludes(list, earlier);
+      command.add_option("--open", options->earlier, "Show this earlier or shared study instead")->excludes(list);
+  for (CLI::Option* option : of_a_new_study) {
+    option->allow_extra_args(false)->excludes(list, earlier);
   }
   options->view.declare(command);
   command.callback([options] { run_study(*options); });
+  add_relieve(app);
   add_forecast(app);
   add_advisory(app);
 }

@@ -5,10 +5,12 @@
 
 #include <algorithm>
 
+#include "base/files.hpp"
 #include "cli/commands.hpp"
 #include "cli/findings_text.hpp"
 #include "cli/options.hpp"
 #include "cli/outages_text.hpp"
+#include "cli/relief_report.hpp"
 #include "cli/wording.hpp"
 
 namespace tieline::cli {
@@ -41,9 +43,22 @@ void print_changes(const std::string& text) {
   }
 }
 
+/// Another center wrote it, and a second line could pass for this program's.
+std::string sharing_text(const Json& study) {
+  std::string title = text_of(study.at("title"));
+  std::ranges::replace(title, '\n', '?');
+  return fmt::format("by {}: {}", text_of(study.at("asker")), title);
+}
+
 void print_heading(const Json& study, bool is_settled) {
   fmt::print("{} {} of snapshot {}. It is not a solution.\n", study.at("advisory") == true ? "ADVISORY study" : "Study",
              text_of(study.at("study")), text_of(study.at("snapshot")));
+  if (!study.value("title", Json()).is_null()) {
+    fmt::print("Shared {}\n", sharing_text(study));
+  }
+  if (const Json with = study.value("with", Json()); !with.is_null()) {
+    fmt::print("It is with study {}.\n", text_of(with));
+  }
   for (const auto& [center, age_s] : study.at("equivalent_age_s").items()) {
     fmt::print("{} is absent{}.\n", center,
                age_s.is_null()
@@ -60,6 +75,10 @@ void print_heading(const Json& study, bool is_settled) {
     return;
   }
   print_changes(study.at("changes"));
+  const bool shows_all_changes = study.value("with", Json()).is_null() && !text_of(study.at("changes")).empty();
+  if (const Json centers = study.value("changed_by", Json()); !centers.empty() && !shows_all_changes) {
+    fmt::print("It has the changes of {}, which stay with their centers.\n", text_of(centers));
+  }
   const Json& counts = study.at(is_settled ? "settled" : "contingencies");
   const char* status = study.at("advisory") == true ? "estimated" : "solved";
   fmt::print("Measured {} ago. Outages{}: {} {}, {} without a solution.\n", age_text(study.at("age_s")),
@@ -138,6 +157,14 @@ void print_differences(const Json& differences, const Names& names, std::size_t 
         });
 }
 
+std::string kind_of(const Json& study) {
+  const std::string kind = study.at("advisory") == true         ? "ADVISORY, without " + text_of(study.at("absent"))
+                           : study.value("has_relief", false)   ? "relief"
+                           : study.at("forecast_for").is_null() ? "what-if"
+                                                                : "ahead to " + text_of(study.at("forecast_for"));
+  return kind + (study.at("has_changes") == true ? ", with changes" : "");
+}
+
 }  // namespace
 
 void StudyView::declare(CLI::App& command) {
@@ -163,7 +190,12 @@ void report_study(ReplicaClient& replica_client, const std::string& id, const St
   const std::size_t limit = view.json || view.rows == 0 ? INT64_MAX : view.rows;
   const Response compared = read(replica_client, fmt::format("{}/differences?stage={}&limit={}", path, stage, limit));
   const Json differences = compared.status == 404 || compared.status == 410 ? Json() : expect(compared);
+  const bool has_relief = study.value("has_relief", false);
+  const Response relieved = has_relief ? read(replica_client, path + "/relief") : Response();
+  const bool has_no_state = relieved.status == 409;
+  const Json relief = has_relief && !has_no_state ? expect(relieved) : Json();
   if (view.json) {
+    study["relief"] = relief;
     study["area"] = read_area(outage);
     study["differences"] = differences;
     fmt::print("{}\n", study.dump());
@@ -173,20 +205,28 @@ void report_study(ReplicaClient& replica_client, const std::string& id, const St
     print_violations(area, view.rows);
   } else {
     print_area(study, outline, view);
-    print_differences(differences, names_in(outline), view.rows);
+    if (!has_relief || study.at("has_changes") == true || !study.at("forecast_for").is_null()) {
+      print_differences(differences, names_in(outline), view.rows);
+    }
+  }
+  if (has_no_state) {
+    throw std::runtime_error("nothing can be relieved: " + printable(relieved.message()));
+  }
+  if (has_relief && !view.json) {
+    print_relief(relief, names_in(outline), view.rows);
+  }
+  if (view.plan_file) {
+    write_file(*view.plan_file, relief.at("plan").at("changes").get<std::string>());
   }
 }
 
 void print_study_list(const Json& studies, std::size_t rows) {
-  Table table({"study", "asked", ">snapshot", "state", ">outages", "kind"});
+  Table table({"study", "asked", ">snapshot", "state", ">outages", "kind", "shared"});
   for (const Json& study : studies) {
-    const std::string kind = study.at("advisory") == true         ? "ADVISORY, without " + text_of(study.at("absent"))
-                             : study.at("forecast_for").is_null() ? "what-if"
-                                                                  : "ahead to " + text_of(study.at("forecast_for"));
     table.add({text_of(study.at("study")), text_of(study.at("asked_at")), text_of(study.at("snapshot")),
                text_of(study.at("state")) + (study.at("reason").is_null() ? "" : ": " + text_of(study.at("reason"))),
-               study.at("chosen_outages").is_null() ? "all" : text_of(study.at("chosen_outages")),
-               kind + (study.at("has_changes") == true ? ", with changes" : "")});
+               study.at("chosen_outages").is_null() ? "all" : text_of(study.at("chosen_outages")), kind_of(study),
+               study.value("title", Json()).is_null() ? "" : sharing_text(study)});
   }
   table.print("Studies", rows);
 }

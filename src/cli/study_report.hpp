@@ -10,6 +10,7 @@ namespace tieline::cli {
 
 struct StudyView {
   std::optional<std::string> contingency;
+  std::optional<std::string> plan_file;
   bool settled = false;
   std::size_t rows = 10;
   bool json = false;

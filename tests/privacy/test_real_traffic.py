@@ -3,6 +3,8 @@
 import shutil
 from pathlib import Path
 
+from studying import done
+
 from harness.federation import Program, now, split
 
 BIN = Path(__file__).resolve().parents[2] / "build/bin"
@@ -57,3 +59,27 @@ def test_nothing_marked_crosses_between_real_centers(tmp_path, monkeypatch):
         "Published.areas",
         "SurveyAnswer.highs",
     }
+
+
+def test_nothing_marked_crosses_in_shared_reliefs(tmp_path, monkeypatch):
+    recording = tmp_path / "recording"
+    monkeypatch.setenv("TIELINE_RECORDING", str(recording))
+    MARKED_STUDY.succeed("write", tmp_path / "study")
+    with split(Program(BIN / "recording_tieline"), tmp_path / "study", tmp_path / "federation").running() as federation:
+        assert state(federation, 1, 1) == "published"
+        beneath = None
+        for asker in federation.one_per_center(0)[:2]:
+            outages = asker.get("/v1/solutions/1/contingencies?status=solved")["contingencies"]
+            key = next(each["key"] for each in outages if each["center"] != asker.center and not each["islanding"])
+            branch = max(asker.get("/v1/solutions/1/area")["branches"], key=lambda each: abs(each["p_from_mw"]))
+            order = {
+                "changes": federation.snapshot_files(2)[asker.center].decode(),
+                "relieve": {"kind": "flow", "element": branch["element"], "contingency": key},
+                "with": beneath,
+            }
+            beneath = done(asker, snapshot=1, share="Please help", **order)["study"]
+
+    audit = MARKED_STUDY.run("audit", recording)
+    assert audit.returncode == 0, audit.stderr
+    seen = {line.split()[0] for line in audit.stdout.splitlines()}
+    assert seen >= {"SharedStudy.title", "SharedStudy.multipliers", "JoinStudy.layers", "JoinedStudy.outages"}

@@ -5,10 +5,10 @@ from datetime import UTC, datetime, timedelta
 
 import pandas as pd
 import pytest
-from console_page import comes_to_show
+from console_page import comes_to_show, console
 from selenium.webdriver.support.select import Select
 from steps import publish
-from studying import stress, tomorrow
+from studying import done, stress, tomorrow
 
 from harness.browser import chromium
 from harness.federation import now, split
@@ -188,3 +188,60 @@ def test_the_console_starts_a_study_and_points_to_an_advisory_one(federation, ce
         see("#study-mark", "ADVISORY STUDY of snapshot 2, NOT A SOLUTION. area-3 is absent, and its equivalent is")
         browser.save_screenshot(str(tmp_path / "advisory.png"))
         assert [entry for entry in browser.get_log("browser") if entry["source"] != "network"] == []
+
+
+TITLE = '<img src=x onerror=alert(1)> "Tuesday", \x1b[2J=1+1\nCURED'
+
+
+def neighbours_key(federation):
+    return federation.replicas[1].get("/v1/solutions/1/area")["contingencies"][0]["key"]
+
+
+def test_the_commands_share_a_study_and_add_to_it(program, federation, center):
+    neighbour, (_, opened, derated) = center.with_name("area-2"), stress(federation.replicas[0]).splitlines()
+    options = "--outage", neighbours_key(federation), "--share", TITLE, "--json"
+    study = json.loads(program.succeed("study", center, "--set", opened, "--set", derated, *options))["study"]
+    publish(federation, 2, number=2)
+    for text in (program.succeed("study", neighbour, "--list"), program.succeed("study", neighbour, "--open", study)):
+        assert 'by area-1: <img src=x onerror=alert(1)> "Tuesday", ?[2J=1+1?CURED' in text
+        assert opened not in text
+    assert "the changes of area-1" in text and "area-2 against solution 1" in text and "1 solved" in text
+    own = stress(federation.replicas[1]).splitlines()[2]
+    text = program.succeed("study", neighbour, "--with", study, "--set", own, "--base-case")
+    assert all(words in text for words in ("of snapshot 1", f"with study {study}", "area-1, area-2", own)), text
+
+
+def test_the_python_client_shares_a_study_and_adds_to_it(federation, center, tmp_path):
+    (tmp_path / "changes.csv").write_text(stress(federation.replicas[0]))
+    with Client.from_folder(center) as client, Client.from_folder(center.with_name("area-2")) as neighbour:
+        first = client.studies.run(1, tmp_path / "changes.csv", neighbours_key(federation), share=TITLE)
+        client.studies.run(outages=[])
+        publish(federation, 2, number=2)
+        listed = neighbour.studies.recent(shared=True)
+        assert listed[["asker", "title"]].to_dict("index") == {first.study: {"asker": "area-1", "title": TITLE}}
+        theirs = neighbour.studies.get(first.study)
+        assert (theirs.title, theirs.changed_by, theirs.differences().branches.empty) == (TITLE, ("area-1",), False)
+        second = neighbour.studies.run(outages=[], with_study=first.study)
+        pd.testing.assert_frame_equal(second.area().buses, theirs.area().buses, atol=1e-4)
+
+
+def test_the_console_points_to_a_shared_study_and_adds_to_it(federation, center, tmp_path):
+    replica, neighbour = federation.replicas[:2]
+    study = done(neighbour, snapshot=1, changes=stress(neighbour), share=TITLE)["study"]
+    with console(replica, center) as page:
+        page.see("#shared", "by area-2: <img src=x onerror=alert(1)>")
+        page.browser.save_screenshot(str(tmp_path / "banner.png"))
+        page.press("#shared button")
+        page.see("#study-summary", f"Shared by area-2 as study {study}: <img src=x")
+        page.see("#study-summary", "It has the changes of area-2")
+        page.see("#study-list", "by area-2: <img src=x")
+        page.see("#study-mark", "those of area-1 alone")
+        page.browser.save_screenshot(str(tmp_path / "shared.png"))
+        page.press("#study-actions button")
+        page.find("[name=changes]").send_keys(stress(replica).splitlines()[2])
+        page.find("[name=share]").send_keys("Both")
+        page.start(replica)
+        page.see("#study-summary", "It has the changes of area-1, area-2")
+        assert neighbour.get("/v1/studies")["studies"][0]["with"] == study
+        assert not page.find("#shared").get_attribute("textContent")
+        assert not page.browser.find_elements("css selector", "img[src=x]")

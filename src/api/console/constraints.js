@@ -3,6 +3,7 @@
 import { askToAcknowledge } from "./acknowledge.js";
 import { byId, clock, count, dateAndClock, fixed, html } from "./dom.js";
 import { link } from "./links.js";
+import { relieve } from "./studies.js";
 import { Table } from "./table.js";
 
 /** The answer that is shown: the live list, or a past solution's, which has no `alarms`. */
@@ -89,6 +90,13 @@ function elementCell(line) {
     words && html("button", { class: "link", "data-focus": `${line.id} pocket`, onclick: toggle }, words));
 }
 
+/** An estimate's row has no solution to start from, and a pocket is relieved at its worst bus. */
+function reliefCell(line) {
+  const onclick = () => relieve(list.snapshot, line, outageTitle(line));
+  return list.source === "estimate" || line.element === null ? ""
+    : html("button", { class: "relieve", "data-focus": `${line.id} relief`, onclick }, "Relieve");
+}
+
 function remarkOn(line) {
   const peak = line.peak_now ?? line.peak_after_outage;
   return [line.why && doubts[line.why], line.only_estimated && "raised by an estimate",
@@ -118,6 +126,7 @@ const table = new Table(byId("constraints"), {
     { title: "Since", number: true, value: sinceOf,
       cell: (line) => sinceOf(line) && html("span", { title: `${dateAndClock(sinceOf(line))} UTC` }, clock(sinceOf(line)).slice(0, 5)) },
     { title: "Remarks", value: remarkOn, cell: (line) => whole(remarkOn(line)) },
+    { title: "Relief", value: (line) => line.rank, cell: reliefCell },
   ],
   sortBy: 0, pageSize: 20,
   text: (line) => line.members.map((row) => `${row.title} ${row.name ?? ""} ${row.place} ${row.kv} ${row.kind} ${row.note ?? ""}`)

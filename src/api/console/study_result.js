@@ -2,6 +2,7 @@
 
 import { cautionBanners } from "./alarms.js";
 import { age, byId, count, dateAndClock, fixed, html, some, withName } from "./dom.js";
+import { showRelief } from "./relief.js";
 import { get } from "./replica.js";
 import { bothStages, lossesOf, stageNote, unconnectedOutages, unsolvedOutages } from "./stages.js";
 import { Table } from "./table.js";
@@ -102,12 +103,18 @@ const buses = new Table(byId("study-buses"), {
 function* summary(study, differences) {
   const { contingencies: counts } = study;
   const status = study.advisory ? "estimated" : "solved";
+  if (study.title !== null) {
+    yield html("span", {}, `Shared by ${study.asker} as study ${study.study}: `, html("bdi", { class: "title" }, study.title));
+  }
   yield `Measured ${dateAndClock(study.measured_at)} UTC. Outages: ${count(counts[status])} ${status}, `
     + `${count(counts.no_solution)} without a solution. `
     + (study.settled ? `Once settled: ${count(study.settled.no_solution)} without a solution. ` : "")
     + (differences.compared_with ? `Compared with solution ${differences.compared_with}.` : "No solution to compare with.");
   if (study.changes) {
     yield `Changes: ${some(study.changes.trim().split("\n").slice(1), "; ")}.`;
+  }
+  if (study.changed_by.length && (study.with || !study.changes)) {
+    yield `It has the changes of ${some(study.changed_by)}, which stay with their centers.`;
   }
   if (study.outages_beyond_bound) {
     yield `NOT SHOWN: ${count(study.outages_beyond_bound)} outages, which with these changes move the shared slack too far.`;
@@ -136,6 +143,9 @@ async function readDifferences(path, stage) {
   }
 }
 
+/** There is none if that state has no solution, or the element is out. */
+const readRelief = (path) => get(`${path}/relief`).catch((error) => (error.status === 409 ? { lack: error.message } : Promise.reject(error)));
+
 const readStage = (path, stage) => Promise.all(
   [get(`${path}/area?stage=${stage}&lists=contingencies,losses,no_solution,unconnected`), readDifferences(path, stage)]);
 
@@ -156,33 +166,40 @@ function showMark(study, readAt = Date.now()) {
   byId("study-mark").textContent = `${kind} of snapshot ${study.snapshot}, NOT A SOLUTION.${absence} ${study.scope}`;
 }
 
-/** Follows it until it ends, or until another is opened. */
-export async function showStudy(id) {
-  shownId = id;
+export function hideStudy() {
+  shownId = null;
   clearTimeout(markTimer);
-  const path = `/v1/studies/${encodeURIComponent(id)}`;
   byId("study-result").hidden = true;
   byId("study-mark").textContent = byId("study-summary").textContent = "";
+}
+
+/** Follows it until it ends, or until another is opened. If it is then shown as done, gives it with its `relief`. */
+export async function showStudy(id) {
+  hideStudy();
+  shownId = id;
+  const path = `/v1/studies/${encodeURIComponent(id)}`;
   let study = await get(path);
   while (study.state === "pending" && shownId === id) {
     showMark(study);
     byId("study-summary").textContent = "It is being solved. Live snapshots go first.";
     study = await get(`${path}?wait=5`);
   }
-  const [[area, differences], [settled, settledDifferences]] = await Promise.all(
-    [study.state === "done" ? readStage(path, "instant") : [], study.settled ? readStage(path, "settled") : []]);
+  const [[area, differences], [settled, settledDifferences], relief] = await Promise.all(
+    [study.state === "done" ? readStage(path, "instant") : [], study.settled ? readStage(path, "settled") : [],
+      study.state === "done" && study.has_relief ? readRelief(path) : null]);
   if (shownId !== id) {
-    return;
+    return null;
   }
   showMark(study);
   if (!area) {
     byId("study-summary").replaceChildren(html("span", { class: "alarm-text" }, `It has failed: ${study.message}.`));
-    return;
+    return null;
   }
   names = new Map(area.contingencies.map((outage) => [outage.key, outage.id]));
   const newlyUnsolved = new Set([...differences.outages, ...(settledDifferences?.outages ?? [])].map((outage) => outage.key));
   const incomparable = differences.same_model ? undefined : "There is no solution of the same model to compare with.";
-  byId("study-summary").textContent = [...summary(study, differences)].join("\n");
+  byId("study-summary").replaceChildren(...[...summary(study, differences)].flatMap((line) => [line, "\n"]));
+  showRelief(relief, outageName);
   byId("study-cautions").replaceChildren(...cautionBanners(area.cautions));
   violations.show(bothStages(differences.violations, settledDifferences?.violations, (a, b) => a.value === b.value,
     (row) => `${row.contingency} ${row.kind} ${row.element} ${row.end} ${row.unit} ${row.change}`));
@@ -192,5 +209,7 @@ export async function showStudy(id) {
   showIfAny(losses, "study-losses", lossesOf(area, settled));
   branches.show(differences.branches ?? [], incomparable);
   buses.show(differences.buses ?? [], incomparable);
+  byId("study-branches").parentElement.hidden = Boolean(relief) && !study.has_changes && !study.forecast_for;
   byId("study-result").hidden = false;
+  return { ...study, relief };
 }
