@@ -9,6 +9,7 @@
 ## Base case
 
 - [A cheaper test of the branch](base-case/a-cheaper-test-of-the-branch.md): What can be cut from the test of a base case's branch, without publishing anything untested?
+- [A base case of a million buses](base-case/a-million-buses.md): What fills the combiner's link among 8,000 ties, and what shows a root to be upper with a fifth of the bytes?
 - [Area factors and equivalents: a bordered block LU, not KLU](base-case/area-factors-and-equivalents.md): Why a bordered block LU, and not KLU?
 - [How a base case is solved](base-case/base-case-ladder.md): What is tried, and in what order, before a snapshot is refused? *Superseded.*
 - [The work before the first outage](base-case/before-the-first-outage.md): What can be cut from the time in which no outage is being solved?

@@ -19,7 +19,8 @@ constexpr Duration questions_kept_for = std::chrono::seconds(1);
 /// Few chains of exchanges are longer, and the details of one that is are not restored.
 constexpr int most_repeats = 64;
 
-std::string digest_of(const peer::Answer& answer) {
+std::string digest_of(peer::Answer answer) {
+  keep_only_ids_of_jacobians(answer);
   return Digest::of(answer.SerializeAsString()).bytes();
 }
 

@@ -11,6 +11,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "round/jacobian_changes.hpp"
 #include "round/solve_host.hpp"
 
 namespace tieline::round {
@@ -90,8 +91,9 @@ class Details {
     auto question = duty.keep(duty->common().question());
     scope.compute(
         urgency_of(duty->common()),
-        [area = std::move(area), question, id] {
+        [area = std::move(area), question, id, known = equivalent_named_in(duty->common(), host_)] {
           solver::Reply reply = area->answer(*question, id);
+          shorten_jacobians(known, reply.answer);
           return std::pair(std::move(reply.answer), pack(reply.detail));
         },
         [this, duty, question, id](auto reply) { give(duty, *question, id, std::move(reply)); }, declining(duty));

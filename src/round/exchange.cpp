@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/spare_threads.hpp"
+#include "round/jacobian_changes.hpp"
 #include "round/regions.hpp"
 
 namespace tieline::round {
@@ -26,6 +28,7 @@ struct Progress {
 struct Given {
   Result result;
   google::protobuf::RepeatedField<std::uint32_t> centers;
+  KnownEquivalent known;
 };
 
 struct Advanced {
@@ -41,13 +44,19 @@ struct Advanced {
 Advanced step_on(Progress progress, const std::vector<Given>& responses, solver::AnswerId id, CenterId self,
                  const peer::Base* base) {
   solver::PerCenter<peer::Answer> answers;
-  for (const auto& [result, centers] : responses) {
+  std::vector<std::pair<KnownEquivalent, peer::Answer*>> with_jacobians;
+  for (const auto& [result, centers, known] : responses) {
     if (centers.empty()) {
-      answers[result.from().center] = result->common().answer();
+      peer::Answer& answer = answers[result.from().center] = result->common().answer();
+      if (has_changed_jacobians(answer)) {
+        with_jacobians.emplace_back(known, &answer);
+      }
     } else {
       read_answers(centers, result->common().region_answers(), answers);
     }
   }
+  for_each_index(static_cast<int>(with_jacobians.size()),
+                 [&](int index) { restore_jacobians(with_jacobians[index].first, *with_jacobians[index].second); });
   Advanced advanced{.step = progress.driver->advance(answers, id)};
   solver::Step& step = advanced.step;
   advanced.detail = Details::pack(std::exchange(step.detail, std::nullopt));
@@ -162,15 +171,8 @@ class Driver : public std::enable_shared_from_this<Driver> {
 
   Calls::Call call_for(CenterId center, const std::shared_ptr<const peer::Question>& question) {
     const bool has_path = !question->has_batch();
-    Calls::Call call{.center = center,
-                     .call_kind = has_path ? CallKind::newton : CallKind::question,
-                     .done =
-                         [self = shared_from_this(), question, step = steps_](const Result& result) {
-                           if (step == self->steps_) {
-                             self->answered(question, result);
-                           }
-                         },
-                     .lost = exchange_.lost};
+    Calls::Call call{
+        .center = center, .call_kind = has_path ? CallKind::newton : CallKind::question, .lost = exchange_.lost};
     if (const auto last = exchange_.answerers.find(center);
         (has_path || question->batch().has_after() || question->has_settling()) && last != exchange_.answerers.end()) {
       call.preferred = last->second;
@@ -183,6 +185,12 @@ class Driver : public std::enable_shared_from_this<Driver> {
       call.preferred = 0;
     }
     *call.request.mutable_common()->mutable_question() = *question;
+    call.done = [self = shared_from_this(), question, step = steps_,
+                 known = name_known_equivalent(host_, center, *call.request.mutable_common())](const Result& result) {
+      if (step == self->steps_) {
+        self->answered(question, {.result = result, .known = known});
+      }
+    };
     call.request.mutable_common()->set_can_wait(urgency_ == Urgency::batch || exchange_.spare);
     details_.report_unused(center, *call.request.mutable_common()->mutable_unused_answers());
     return call;
@@ -215,7 +223,8 @@ class Driver : public std::enable_shared_from_this<Driver> {
     return call;
   }
 
-  void answered(std::shared_ptr<const peer::Question> question, const Result& result) {
+  void answered(std::shared_ptr<const peer::Question> question, Given given) {
+    const Result& result = given.result;
     const peer::Response& response = result->common();
     auto& last = last_answered_[result.from().center];
     last = Details::follow_up({result.keep(response.stamp()), std::move(question), result.keep(response.answer()),
@@ -223,7 +232,7 @@ class Driver : public std::enable_shared_from_this<Driver> {
                               last);
     details_.note_answered(last);
     exchange_.answerers[result.from().center] = result.from().index;
-    add({result});
+    add(std::move(given));
   }
 
   void add(Given given) {

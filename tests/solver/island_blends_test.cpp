@@ -50,5 +50,33 @@ TEST(TwoModesOfTheBoundary, ThatPassThroughZeroTogetherAreNoses) {
   }
 }
 
+/// Two areas on so many ties, each of whose magnitudes keeps half its stiffness under load, but for the first few.
+bool is_plain(int ties, int weak_ties, double weak_stiffness) {
+  AreaEnds area{.ends = {Matrix(2 * ties, 2 * ties + 1)}};
+  for (int tie = 0; tie < ties; ++tie) {
+    area.x_nodes.push_back(tie);
+    for (int other = 0; other < ties; ++other) {
+      area.ends.unloaded[2 * tie][2 * other] = other == tie ? ties - 1 : -1;
+    }
+    area.ends.unloaded[2 * tie][2 * ties] = -1;
+    area.ends.unloaded[2 * tie + 1][2 * tie + 1] = 1;
+  }
+  area.ends.loaded = area.ends.unloaded;
+  for (int tie = 0; tie < ties; ++tie) {
+    area.ends.loaded[2 * tie + 1][2 * tie + 1] = tie < weak_ties ? weak_stiffness : 0.5;
+  }
+  return is_plainly_upper(std::vector(2, area), ties);
+}
+
+TEST(TheEnds, ShowNoRootUpperThatHasAReversedModeAmongHundreds) {
+  EXPECT_TRUE(is_plain(200, 0, 0));
+  EXPECT_TRUE(is_plain(200, 2, 0.2));
+  for (const int weak_ties : {1, 2}) {
+    for (const double stiffness : {0.0, -1e-6, -0.1, -0.25, -1.0, -1e6}) {
+      EXPECT_FALSE(is_plain(200, weak_ties, stiffness)) << weak_ties << " at " << stiffness;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tieline::solver

@@ -115,6 +115,7 @@ TEST(PathCode, AnExchangeTakesHalfTheBytesOfItsVoltagesAndFlowsAsDoubles) {
     for (const peer::Blend& blend : answer.path().blends()) {
       branch_test_bytes += question.path().outage() != 0 ? blend.ByteSizeLong() : 0;
     }
+    branch_test_bytes += question.path().outage() != 0 ? answer.path().ends().ByteSizeLong() : 0;
   };
   const auto run = Federation(study.grid, study.outages, {.lanes = false, .tap = &tap}).solve();
   Cost sum;

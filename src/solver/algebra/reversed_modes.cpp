@@ -29,14 +29,14 @@ VectorXd drawn(Eigen::Index size, std::mt19937& random) {
 
 /// Any factor from the Cayley transform's up leaves a reversed mode at least as long, so each step takes the one that
 /// shortens the whole most. Most modes hardly depend on the load, and a factor near 1 all but removes those.
-bool fades_quickly(VectorXd mode, const ModeRatio& ratio) {
+bool fades_quickly(VectorXd mode, const ModeRatio& ratio, double length = faded) {
   constexpr int most_steps = 24;
   const double longest = 100 * mode.norm();
   for (int step = 0; step < most_steps && mode.norm() < longest; ++step) {
     const std::vector<double> values = ratio({mode.data(), mode.data() + mode.size()});
     const auto by = VectorXd::Map(values.data(), mode.size());
     mode -= std::clamp(mode.dot(by) / by.squaredNorm(), cayley_factor, 1.0) * by;
-    if (mode.norm() < faded) {
+    if (mode.norm() < length) {
       return true;
     }
   }
@@ -74,6 +74,29 @@ KrylovSpace krylov_space(const VectorXd& first, const ModeRatio& ratio, std::mt1
 }
 
 }  // namespace
+
+bool plainly_has_no_reversed_mode(int size, const ModeRatio& ratio) {
+  std::mt19937 random;
+  return fades_quickly(drawn(size, random), ratio);
+}
+
+// A drawn column's part in any mode has a density of at most the root of 2. So eight have less than this together with
+// a chance of 3 in a billion, and fade that far in half the steps that one would need.
+bool plainly_has_no_reversed_mode(int rows, std::span<const int> live,
+                                  const std::function<Matrix(const Matrix&)>& ratio) {
+  constexpr int columns = 8;
+  constexpr double faded_together = 0.05;
+  const auto of_live_rows = [&](std::span<const double> values) {
+    Matrix given(static_cast<int>(live.size()), columns);
+    std::ranges::copy(values, given[0]);
+    Matrix whole(rows, columns);
+    scatter(given, live, whole);
+    const Matrix product = gather(ratio(whole), live);
+    return std::vector<double>(product[0], product[product.rows()]);
+  };
+  std::mt19937 random;
+  return fades_quickly(drawn(std::ssize(live) * columns, random).array() - 0.5, of_live_rows, faded_together);
+}
 
 std::vector<ReversedMode> reversed_modes(int size, const ModeRatio& ratio) {
   constexpr int most_powers = 200;

@@ -27,6 +27,12 @@ using ModeRatio = std::function<std::vector<double>(std::span<const double>)>;
 /// Of matrices of that size. A complex pair counts as two. Where there are dozens, it gives the strongest.
 std::vector<ReversedMode> reversed_modes(int size, const ModeRatio& ratio);
 
+/// A few products show that there is none. They may fail to, where a mode is weak.
+bool plainly_has_no_reversed_mode(int size, const ModeRatio& ratio);
+/// The same for a ratio that takes several columns as fast as one. Only the `live` ones among so many rows count.
+bool plainly_has_no_reversed_mode(int rows, std::span<const int> live,
+                                  const std::function<Matrix(const Matrix&)>& ratio);
+
 /// Of a small square matrix. They are not finite if they cannot be found.
 std::vector<std::complex<double>> eigenvalues_of(const Matrix& matrix);
 

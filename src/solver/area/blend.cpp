@@ -55,24 +55,24 @@ Blend blend_of(const Interior& area, const BorderedLu& factors) {
   return blend;
 }
 
-}  // namespace
-
-std::vector<Blend> blends_of(const Interior& area) {
+std::vector<Blend> blends_at(const Interior& area, std::span<const double> weights) {
   const BlendedMatrices matrices(area);
-  std::vector<Blend> blends(blend_weights.size());
+  std::vector<Blend> blends(weights.size());
   for_each_index(
-      blend_weights.size(), [&](int index) { blends[index] = blend_of(area, matrices.factors(blend_weights[index])); },
+      static_cast<int>(weights.size()),
+      [&](int index) { blends[index] = blend_of(area, matrices.factors(weights[index])); },
       !has_cheap_factors(area.network()));
   return blends;
 }
 
-int noses_held(const Interior& area) {
+/// Gives what `search` makes of the size and the ModeRatio of the area's buses.
+auto search_held_modes(const Interior& area, const auto& search) {
   BlendedMatrices matrices(area);
   matrices.dissolve_groups();
   const int bus_count = area.network().bus_count();
   const BorderedLu factors = matrices.factors(probed_weight);
   const std::vector<Block> unloaded = matrices.blocks(0);
-  const auto ratio = [&](std::span<const double> mode) {
+  return search(2 * bus_count, [&](std::span<const double> mode) {
     const std::vector<Pair> side = held_response(factors, interior_product(factors.pattern(), unloaded, mode));
     std::vector<double> step;
     step.reserve(mode.size());
@@ -80,11 +80,69 @@ int noses_held(const Interior& area) {
       step.insert(step.end(), {each.p, each.q});
     }
     return step;
-  };
+  });
+}
+
+Matrix by_magnitudes(Matrix by_logarithms, std::span<const double> boundary) {
+  for (int row = 0; row < by_logarithms.rows(); ++row) {
+    for (int column = 1; column < by_logarithms.rows(); column += 2) {
+      by_logarithms[row][column] /= boundary[column];
+    }
+  }
+  return by_logarithms;
+}
+
+Matrix with_difference(const Matrix& from, const peer::Jacobian& difference) {
+  Matrix sum = unpack(difference, from.rows() / 2);
+  std::transform(from[0], from[from.rows()], sum[0], sum[0], std::plus{});
+  return sum;
+}
+
+}  // namespace
+
+std::vector<Blend> blends_of(const Interior& area) {
+  return blends_at(area, blend_weights);
+}
+
+int noses_held(const Interior& area) {
   const auto counts = [](const ReversedMode& mode) {
     return !mode.is_marginal && is_past_a_nose((1.0 + mode.eigenvalue) / 2.0, mode.eigenvalue);
   };
-  return static_cast<int>(std::ranges::count_if(reversed_modes(2 * bus_count, ratio), counts));
+  return static_cast<int>(std::ranges::count_if(search_held_modes(area, reversed_modes), counts));
+}
+
+std::optional<BlendEnds> plain_ends_of(const Interior& area) {
+  constexpr std::array ends{blend_weights.front(), blend_weights.back()};
+  std::vector<Blend> blends;
+  bool is_plain = false;
+  const auto work = [&](int part) {
+    if (part == 0) {
+      is_plain = search_held_modes(
+          area, [](int size, const ModeRatio& ratio) { return plainly_has_no_reversed_mode(size, ratio); });
+    } else {
+      // The search for modes takes groups apart, so only the signs see what those do.
+      blends = area.network().groups.empty() ? blends_at(area, ends) : blends_of(area);
+    }
+  };
+  for_each_index(2, work, !has_cheap_factors(area.network()));
+  if (!is_plain || std::ranges::count(blends, blends.front().sign, &Blend::sign) < std::ssize(blends)) {
+    return std::nullopt;
+  }
+  const std::vector<double> boundary = area.boundary();
+  return BlendEnds{by_magnitudes(std::move(blends.front().jacobian), boundary),
+                   by_magnitudes(std::move(blends.back().jacobian), boundary)};
+}
+
+peer::BlendEnds told_ends(const BlendEnds& ends, const Matrix& known) {
+  peer::BlendEnds told;
+  *told.mutable_loaded() = rough_difference(known, ends.loaded);
+  *told.mutable_unloaded() = rough_difference(with_difference(known, told.loaded()), ends.unloaded);
+  return told;
+}
+
+BlendEnds ends_in(const peer::BlendEnds& told, const Matrix& known) {
+  Matrix loaded = with_difference(known, told.loaded());
+  return {with_difference(loaded, told.unloaded()), std::move(loaded)};
 }
 
 std::vector<Pair> rises_by_capacitors(const Interior& area) {

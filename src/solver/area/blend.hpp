@@ -8,6 +8,7 @@
 
 #include <array>
 #include <functional>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -56,5 +57,18 @@ std::vector<Pair> rises_by_capacitors(const Interior& area);
 void tell_blends(const std::vector<Blend>& blends, peer::PathAnswer& answer);
 /// Of an area with that many live halves.
 std::vector<Blend> blends_in(const peer::PathAnswer& answer, int x_count);
+
+/// The first and the last of an area's blends, by the magnitudes as its Jacobian is.
+struct BlendEnds {
+  Matrix unloaded;
+  Matrix loaded;
+};
+
+/// Nothing unless it is plain that no mode of the area turns round, with its X-nodes held. Then its equivalent has no
+/// pole between the ends, and the weights between them have nothing to tell.
+std::optional<BlendEnds> plain_ends_of(const Interior& area);
+/// `known` is the area's Jacobian as the driver holds it.
+peer::BlendEnds told_ends(const BlendEnds& ends, const Matrix& known);
+BlendEnds ends_in(const peer::BlendEnds& told, const Matrix& known);
 
 }  // namespace tieline::solver

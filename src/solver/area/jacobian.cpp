@@ -20,6 +20,8 @@ constexpr double moved_row_share = 6e-3;
 
 /// A row's step is this many bits below its median coupling: a sum or a mean would be ruled by parallel ties.
 constexpr int rounding_bits = 5;
+/// A difference is only compared with, and steers no step. Its rows keep their sums all the same.
+constexpr int rough_bits = 2;
 /// A step is never finer than this many bits below the row's largest coupling.
 constexpr int most_bits = 19;
 constexpr int float_bits = 32;
@@ -33,11 +35,11 @@ float get_float(BitReader& reader) {
 }
 
 /// A power of two, so that every replica reads the same bits. `sizes` is left in another order.
-float step_for(std::span<float> sizes) {
+float step_for(std::span<float> sizes, int bits) {
   const float largest = std::ranges::max(sizes);
   const auto middle = sizes.begin() + std::ssize(sizes) / 2;
   std::ranges::nth_element(sizes, middle);
-  const float step = std::max({std::ldexp(*middle, -rounding_bits), std::ldexp(largest, -most_bits), 1e-20F});
+  const float step = std::max({std::ldexp(*middle, -bits), std::ldexp(largest, -most_bits), 1e-20F});
   return std::ldexp(1.0F, std::ilogb(step));
 }
 
@@ -137,6 +139,41 @@ Matrix unpack(const peer::Jacobian& packed, int x_count, const Amend& amend) {
   return jacobian;
 }
 
+/// In steps so many bits below the couplings that `like` gives for a row and a column.
+peer::Jacobian rounded(const peer::Jacobian& packed, int x_count, int bits, const auto& like) {
+  constexpr int least_x_count = 16;  // Below it there is little to save.
+  if (x_count < least_x_count || !packed.remainders().empty() ||
+      !std::ranges::all_of(packed.values(), [](float each) { return std::isfinite(each); })) {
+    return packed;
+  }
+  const int size = 2 * x_count;
+  std::vector<float> sizes(x_count);
+  std::vector<std::int64_t> counts(x_count);
+  BitWriter writer;
+  for (int row = 0; row < size; ++row) {
+    const float* source = packed.values().data() + row * (size + 1);
+    const auto coupling = [&](int x_node, int part) { return x_node == row / 2 ? 0 : source[2 * x_node + part]; };
+    for (int x_node = 0; x_node < x_count; ++x_node) {
+      sizes[x_node] =
+          x_node == row / 2 ? 0 : std::max<float>(std::abs(like(row, 2 * x_node)), std::abs(like(row, 2 * x_node + 1)));
+    }
+    const float step = step_for(sizes, bits);
+    put_float(writer, step);
+    for (const int part : {0, 1}) {
+      for (int x_node = 0; x_node < x_count; ++x_node) {
+        const float steps = coupling(x_node, part) / step;
+        counts[x_node] = static_cast<std::int64_t>(steps + std::copysign(0.5F, steps));
+      }
+      writer.put_run(counts);
+    }
+    put_float(writer, source[row / 2 * 2 + 1]);
+    put_float(writer, source[size]);
+  }
+  peer::Jacobian result;
+  result.set_rounded(writer.finish());
+  return named(std::move(result));
+}
+
 }  // namespace
 
 void add_boundary_jacobian(const BorderedLu& factors, std::span<const int> ties, std::span<const double> by_slack,
@@ -180,36 +217,17 @@ peer::Jacobian pack(const Matrix& jacobian) {
 }
 
 peer::Jacobian rounded(const peer::Jacobian& packed, int x_count) {
-  constexpr int least_x_count = 16;  // Below it there is little to save.
-  if (x_count < least_x_count || !packed.remainders().empty() ||
-      !std::ranges::all_of(packed.values(), [](float each) { return std::isfinite(each); })) {
-    return packed;
-  }
-  const int size = 2 * x_count;
-  std::vector<float> sizes(x_count);
-  std::vector<std::int64_t> counts(x_count);
-  BitWriter writer;
-  for (int row = 0; row < size; ++row) {
-    const float* source = packed.values().data() + row * (size + 1);
-    const auto coupling = [&](int x_node, int part) { return x_node == row / 2 ? 0 : source[2 * x_node + part]; };
-    for (int x_node = 0; x_node < x_count; ++x_node) {
-      sizes[x_node] = std::max(std::abs(coupling(x_node, 0)), std::abs(coupling(x_node, 1)));
-    }
-    const float step = step_for(sizes);
-    put_float(writer, step);
-    for (const int part : {0, 1}) {
-      for (int x_node = 0; x_node < x_count; ++x_node) {
-        const float steps = coupling(x_node, part) / step;
-        counts[x_node] = static_cast<std::int64_t>(steps + std::copysign(0.5F, steps));
-      }
-      writer.put_run(counts);
-    }
-    put_float(writer, source[row / 2 * 2 + 1]);
-    put_float(writer, source[size]);
-  }
-  peer::Jacobian result;
-  result.set_rounded(writer.finish());
-  return named(std::move(result));
+  const auto like = [&](int row, int column) { return packed.values(row * (2 * x_count + 1) + column); };
+  return rounded(packed, x_count, rounding_bits, like);
+}
+
+peer::Jacobian rough_difference(const Matrix& from, const Matrix& to) {
+  Matrix difference = to;
+  std::transform(to[0], to[to.rows()], from[0], difference[0], std::minus{});
+  const auto like = [&](int row, int column) {
+    return std::max(std::abs(from[row][column]), std::abs(to[row][column]));
+  };
+  return rounded(pack(difference), to.rows() / 2, rough_bits, like);
 }
 
 peer::Jacobian change_from(const peer::Jacobian& earlier, const peer::Jacobian& whole, int x_count) {

@@ -25,6 +25,8 @@ peer::Jacobian rounded(const peer::Jacobian& packed, int x_count);
 peer::Jacobian change_from(const peer::Jacobian& earlier, const peer::Jacobian& whole, int x_count);
 peer::Jacobian with_change(const peer::Jacobian& earlier, const peer::Jacobian& change, int x_count);
 Matrix unpack(const peer::Jacobian& packed, int x_count);
+/// What `to` has more than `from`, rounded more coarsely than `to` would be. Unpacking gives that matrix.
+peer::Jacobian rough_difference(const Matrix& from, const Matrix& to);
 
 /// Unpacks Jacobians of one size, of which each may be the change from the one before.
 class JacobianReader {

@@ -1,6 +1,6 @@
 #pragma once
 
-// How the questions and answers of a large island's outage travel. Each list is rounded to whole counts of a power of
+// How the questions and answers of a large island travel. Each list is rounded to whole counts of a power of
 // two, and only the change of those counts since the last exchange is sent. An outage that takes many exchanges moves
 // little in each, so its later ones are short.
 

@@ -369,7 +369,12 @@ Task<CheckedPoint> Coordinator::check(Position position) {
   const bool concludes = position.parameter == 1;
   const bool tests_branch =
       concludes && concludes_on_the_way_ && outage_ == OutageKey{} && is_last_step(*parties_, position);
-  return ask(std::move(position), {.move = plain_move(), .concludes = concludes, .tests_branch = tests_branch}, {});
+  return ask(std::move(position),
+             {.move = plain_move(),
+              .concludes = concludes,
+              .tests_branch = tests_branch,
+              .tests_briefly = tests_branch && parties_->tests_briefly()},
+             {});
 }
 
 Task<CheckedPoint> Coordinator::check_before_nose(const CurvePoint& point) {
@@ -466,11 +471,14 @@ Task<CheckedPoint> Coordinator::renew_factors(const CurvePoint& from, std::vecto
   return ask_in_lockstep(from->at, std::move(move), std::move(parties));
 }
 
-Task<CheckedPoint> Coordinator::test_branch(CheckedPoint point) {
-  if (std::ranges::none_of(point.others(), [](const auto& area) { return area->answer.blends().empty(); })) {
+Task<CheckedPoint> Coordinator::test_branch(CheckedPoint point, bool briefly) {
+  const auto has_told = [=](const auto& area) {
+    return briefly ? area->answer.has_ends() : !area->answer.blends().empty();
+  };
+  if (std::ranges::all_of(point.others(), has_told)) {
     co_return point;
   }
-  Request request{.tests_branch = true, .is_last = true};
+  Request request{.tests_branch = true, .tests_briefly = briefly, .is_last = true};
   if (std::ranges::any_of(point.others(), [](const auto& area) { return area->path == nullptr; })) {
     request.move = plain_move();
   }
@@ -545,6 +553,7 @@ peer::PathQuestion Coordinator::question_for(std::size_t party, const Equivalent
     describe_nose(*request.nose, parties_->others[party].x_nodes, question);
   }
   question.set_tests_branch(request.tests_branch);
+  question.set_tests_briefly(request.tests_briefly);
   const bool repeats = outage_ == OutageKey{} && parties_->x_count <= most_repeated_x_nodes;
   const std::optional<int> exponent = parties_->others[party].voltage_exponent;
   // The area has answered at both ends of a link.

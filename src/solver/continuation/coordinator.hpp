@@ -157,8 +157,8 @@ class Coordinator {
   Task<CheckedPoint> predict_limits(const CurvePoint& from, double share, PlantSwitch change = {});
   /// Nothing moves. The driver's own area and those `parties` factor their Jacobians again, and send them whole.
   Task<CheckedPoint> renew_factors(const CurvePoint& from, std::vector<bool> parties);
-  /// The same point, with the areas' blends in their answers. It may exceed the budget.
-  Task<CheckedPoint> test_branch(CheckedPoint point);
+  /// The same point, with the areas' blends in their answers, or only their ends. It may exceed the budget.
+  Task<CheckedPoint> test_branch(CheckedPoint point, bool briefly = false);
   /// Puts its question to each party, about the way between two points. Gives nothing if the budget is spent.
   Task<std::optional<std::vector<peer::LinkAnswer>>> ask_about_link(CheckedPoint from, CheckedPoint to,
                                                                     std::vector<peer::LinkQuestion> questions);
@@ -174,6 +174,7 @@ class Coordinator {
     bool relieves = false;
     std::vector<bool> asked;  ///< By party, and last the driver's own area. Empty for all.
     bool tests_branch = false;
+    bool tests_briefly = false;
     std::vector<peer::LinkQuestion> links;  ///< By party, as is the next.
     EquivalentList linked_from;
     bool is_last = false;  ///< The budget has kept room for it.

@@ -63,6 +63,8 @@ struct Parties {
   [[nodiscard]] bool is_small() const {
     return x_count <= continuation::small_network_ties && own_active_buses <= continuation::small_area_buses;
   }
+  /// With fewer ties, all five blends take less time than the round trip that a brief test risks.
+  [[nodiscard]] bool tests_briefly() const { return !others.empty() && x_count > continuation::small_network_ties; }
   /// A search can pass all their limits, however many buses and ties lie between them.
   [[nodiscard]] bool has_few_plants() const;
   /// Going from limit to limit is a last resort, and jobs are worth a thread each.

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <complex>
+#include <limits>
 #include <map>
 
 #include "base/malformed.hpp"
 #include "solver/area/starts.hpp"
+#include "solver/codec/path_code.hpp"
 #include "solver/continuation/method.hpp"
 
 namespace tieline::solver {
@@ -24,6 +26,10 @@ class TiedIsland {
     parties_->x_count = static_cast<int>(x_nodes.size());
     for (const auto& [center, scope] : island.scopes) {
       Parties::Party& party = parties_->others.emplace_back(center, scope);
+      if (parties_->x_count > continuation::small_network_ties) {
+        // No area has told its stiffness yet, so only the flows are rounded noticeably.
+        party.voltage_exponent = voltage_exponent(std::numeric_limits<double>::max());
+      }
       const peer::Outline& outline = outlines.at(center);
       for (int place = 0; place < outline.halves_size(); ++place) {
         const peer::Half& half = outline.halves(place);

@@ -33,6 +33,48 @@ bool passes_a_pole(const Stiffnesses& stiffnesses) {
   return loaded < rounding && (has_levelled || 2 * rises >= stiffnesses.size());
 }
 
+std::vector<int> live_rows_of(const auto& areas) {
+  std::vector<int> live;
+  for (const auto& area : areas) {
+    live.insert(live.end(), area.x_nodes.begin(), area.x_nodes.end());
+  }
+  sort_unique(live);
+  return rows_of(live);
+}
+
+/// An equivalent is not linear in the weight, so its two ends are blended anew.
+Matrix probed_between(const Matrix& unloaded, Matrix loaded) {
+  std::transform(loaded[0], loaded[loaded.rows()], unloaded[0], loaded[0],
+                 [](double full, double none) { return none + probed_weight * (full - none); });
+  return loaded;
+}
+
+/// Nothing if the island has no tie.
+std::optional<BoundaryLu> factored(const std::vector<BoundaryPart>& parts, int x_count) {
+  std::vector<const BoundaryPart*> tied(parts.size());
+  std::iota(tied.begin(), tied.end(), parts.data());
+  return tied.empty() ? std::nullopt : std::optional(BoundaryLu(tied, x_count));
+}
+
+Matrix flows_of_columns(std::span<const BoundaryPart> parts, const Matrix& steps) {
+  std::vector<Matrix> by_part(parts.size());
+  const auto multiply = [&](int index) {
+    std::vector<int> rows = rows_of(parts[index].x_nodes);
+    by_part[index] = Matrix(static_cast<int>(rows.size()), steps.columns());
+    rows.push_back(steps.rows() - 1);
+    multiply_add({by_part[index].view()}, 1, parts[index].jacobian.view(), pick(steps.view(), rows));
+  };
+  for_each_index(static_cast<int>(parts.size()), multiply, steps.rows() >= 2 * least_shared_x_nodes);
+  Matrix flows(steps.rows(), steps.columns());
+  for (std::size_t index = 0; index < parts.size(); ++index) {
+    for (int place = 0; place < by_part[index].rows(); ++place) {
+      double* sum = flows[row_of(parts[index].x_nodes, place)];
+      std::transform(sum, sum + flows.columns(), by_part[index][place], sum, std::plus{});
+    }
+  }
+  return flows;
+}
+
 class IslandBlends {
  public:
   /// It takes the areas' matrices.
@@ -51,10 +93,10 @@ class IslandBlends {
         signs.size() + 1,
         [&](int index) {
           if (index == std::ssize(signs)) {
-            probed_ = factored(probed_parts());
+            probed_ = factored(probed_parts(), x_count_);
             return;
           }
-          const std::optional<BoundaryLu> system = factored(parts_[index]);
+          const std::optional<BoundaryLu> system = factored(parts_[index], x_count_);
           signs[index] = system ? system->sign() : 1;
           for (const AreaBlends& area : areas_) {
             signs[index] *= area.blends[index].sign;
@@ -104,15 +146,6 @@ class IslandBlends {
   }
 
  private:
-  [[nodiscard]] std::vector<int> live_x_nodes() const {
-    std::vector<int> live;
-    for (const AreaBlends& area : areas_) {
-      live.insert(live.end(), area.x_nodes.begin(), area.x_nodes.end());
-    }
-    sort_unique(live);
-    return live;
-  }
-
   /// In the live rows.
   [[nodiscard]] std::vector<double> flows_of(std::span<const BoundaryPart> parts, std::span<const double> step) const {
     std::vector<double> flows(step.size());
@@ -126,27 +159,17 @@ class IslandBlends {
     return live;
   }
 
-  /// An equivalent is not linear in the weight, so its two ends are blended anew.
   [[nodiscard]] std::vector<BoundaryPart> probed_parts() const {
     std::vector<BoundaryPart> probed = parts_.back();
     for (std::size_t part = 0; part < probed.size(); ++part) {
-      Matrix& matrix = probed[part].jacobian;
-      std::transform(matrix[0], matrix[matrix.rows()], parts_.front()[part].jacobian[0], matrix[0],
-                     [](double full, double none) { return std::lerp(none, full, probed_weight); });
+      probed[part].jacobian = probed_between(parts_.front()[part].jacobian, std::move(probed[part].jacobian));
     }
     return probed;
   }
 
-  /// Nothing if the island has no tie.
-  [[nodiscard]] std::optional<BoundaryLu> factored(const std::vector<BoundaryPart>& parts) const {
-    std::vector<const BoundaryPart*> tied(parts.size());
-    std::iota(tied.begin(), tied.end(), parts.data());
-    return tied.empty() ? std::nullopt : std::optional(BoundaryLu(tied, x_count_));
-  }
-
   std::span<const AreaBlends> areas_;
   int x_count_;
-  std::vector<int> live_rows_ = rows_of(live_x_nodes());
+  std::vector<int> live_rows_ = live_rows_of(areas_);
   std::array<std::vector<BoundaryPart>, blend_weights.size()> parts_;
   std::optional<BoundaryLu> probed_;
 };
@@ -176,6 +199,23 @@ Noses noses_of(std::vector<AreaBlends> areas, int x_count, const std::function<b
     return Noses::some;
   }
   return std::ranges::any_of(areas, &AreaBlends::hides_two_noses) ? Noses::uncounted : Noses::none;
+}
+
+bool is_plainly_upper(std::vector<AreaEnds> areas, int x_count) {
+  std::erase_if(areas, [](const AreaEnds& area) { return area.x_nodes.empty(); });
+  std::vector<BoundaryPart> unloaded(areas.size());
+  std::vector<BoundaryPart> probed(areas.size());
+  const auto blend = [&](int index) {
+    auto& [x_nodes, ends] = areas[index];
+    probed[index] = {x_nodes, probed_between(ends.unloaded, std::move(ends.loaded))};
+    unloaded[index] = {x_nodes, std::move(ends.unloaded)};
+  };
+  for_each_index(static_cast<int>(areas.size()), blend, x_count >= least_shared_x_nodes);
+  const std::optional<BoundaryLu> factors = factored(std::exchange(probed, {}), x_count);
+  return factors && plainly_has_no_reversed_mode(2 * x_count + 1, live_rows_of(areas), [&](Matrix flows) {
+           factors->solve(flows);
+           return flows_of_columns(unloaded, flows);
+         });
 }
 
 }  // namespace tieline::solver

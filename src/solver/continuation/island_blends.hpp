@@ -28,4 +28,13 @@ enum class Noses : std::uint8_t {
 /// What the driver's own area hides is dear to find past a nose, so it is asked for only if the signs agree.
 Noses noses_of(std::vector<AreaBlends> areas, int x_count, const std::function<bool()>& last_hides_two_noses = {});
 
+struct AreaEnds {
+  std::vector<int> x_nodes;
+  BlendEnds ends;
+};
+
+/// Of an island with a tie, whose areas are all plain: no mode of the boundary system is reversed either, so there is
+/// no nose to count. That takes one factorisation in place of six.
+bool is_plainly_upper(std::vector<AreaEnds> areas, int x_count);
+
 }  // namespace tieline::solver

@@ -34,7 +34,7 @@ Reply PathServer::answer(const peer::PathQuestion& question, AnswerId id) const 
       *answer.mutable_jacobian() = point->jacobian->sent;
     }
     if (question.tests_branch() && !answer.failed()) {
-      tell_branch(point->area, question.outage() == 0, answer);
+      tell_branch(*point, question, answer);
     }
     if (question.concludes() && is_solved(answer)) {
       peer::PathQuestion whole = question;
@@ -68,15 +68,30 @@ bool PathServer::has_opposed_plants(const Interior& start) const {
   return has_opposed_plants_;
 }
 
-void PathServer::tell_branch(const Interior& area, bool is_base_case, peer::PathAnswer& answer) const {
+void PathServer::tell_branch(const PathPoint& point, const peer::PathQuestion& question,
+                             peer::PathAnswer& answer) const {
+  const Interior& area = point.area;
+  const bool is_base_case = question.outage() == 0;
+  const auto test = [&](peer::PathAnswer& told) {
+    question.tests_briefly() ? test_branch_briefly(area, point.jacobian->sent, is_base_case, told)
+                             : test_branch(area, is_base_case, told);
+  };
   if (is_base_case || !area.tangent().is_base || area.ramp() != 0 || area.state().slack != area.problem().start.slack ||
       area.slack_range().is_spent_at(area.state().slack) ||
       !area.is_within(continuation::last_interior_step, area.problem().start)) {
-    test_branch(area, is_base_case, answer);
+    test(answer);
     return;
   }
-  std::call_once(base_blends_once_, [&] { test_branch(area, false, base_blends_); });
-  answer.MergeFrom(base_blends_);
+  BaseTest& kept = base_tests_[question.tests_briefly() ? 1 : 0];
+  std::call_once(kept.once, [&] {
+    test(kept.told);
+    kept.known_jacobian = point.jacobian->sent.id();
+  });
+  if (question.tests_briefly() && kept.known_jacobian != point.jacobian->sent.id()) {
+    test(answer);
+  } else {
+    answer.MergeFrom(kept.told);
+  }
 }
 
 peer::PathAnswer PathServer::answer_about_link(const peer::PathQuestion& question) const {

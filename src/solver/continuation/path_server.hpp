@@ -20,18 +20,24 @@ class PathServer {
   [[nodiscard]] Reply answer(const peer::PathQuestion& question, AnswerId id) const;
 
  private:
+  struct BaseTest {
+    std::once_flag once;
+    peer::PathAnswer told;
+    std::uint64_t known_jacobian = 0;
+  };
+
   /// Null if the replica does not know the move that `path` continues.
   [[nodiscard]] PathCache::Point reach(const peer::PathQuestion& path) const;
   [[nodiscard]] bool has_opposed_plants(const Interior& start) const;
-  void tell_branch(const Interior& area, bool is_base_case, peer::PathAnswer& answer) const;
+  void tell_branch(const PathPoint& point, const peer::PathQuestion& question, peer::PathAnswer& answer) const;
   [[nodiscard]] peer::PathAnswer answer_about_link(const peer::PathQuestion& question) const;
   [[nodiscard]] Reply solve_alone(const peer::PathQuestion& question) const;
 
   Start start_;
   Conclude conclude_;
   mutable PathCache cache_;
-  mutable std::once_flag base_blends_once_;
-  mutable peer::PathAnswer base_blends_;  ///< At the start of every outage that leaves this area alone.
+  /// The whole and the brief one, at the start of every outage that leaves this area alone.
+  mutable std::array<BaseTest, 2> base_tests_;
   mutable std::once_flag opposed_once_;
   mutable bool has_opposed_plants_ = false;  ///< Likewise.
 };

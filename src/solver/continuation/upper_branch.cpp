@@ -10,6 +10,7 @@
 #include "base/spare_threads.hpp"
 #include "solver/algebra/vectors.hpp"
 #include "solver/area/blend.hpp"
+#include "solver/area/jacobian.hpp"
 #include "solver/area/line_angles.hpp"
 #include "solver/continuation/island_blends.hpp"
 #include "solver/continuation/method.hpp"
@@ -64,12 +65,49 @@ Task<bool> has_upper_twin(Coordinator& coordinator, CheckedPoint root) {
   co_return is_another&& twin&& noses_at(*coordinator.parties(), twin) != Noses::some;
 }
 
-Task<bool> passes_test(Coordinator& coordinator, CheckedPoint tested) {
-  const Noses noses = tested ? noses_at(*coordinator.parties(), tested) : Noses::some;
+/// `tested` has the other areas' ends.
+bool is_plainly_upper(const Parties& parties, const CheckedPoint& tested, std::optional<BlendEnds> own) {
+  if (!std::ranges::all_of(tested.others(), [](const auto& area) { return area->answer.ends().has_loaded(); })) {
+    return false;
+  }
+  std::vector<AreaEnds> areas(parties.others.size());
+  const auto read = [&](int party) {
+    const Equivalent& area = *tested.others()[party];
+    areas[party] = {parties.others[party].x_nodes, ends_in(area.answer.ends(), area.part->jacobian)};
+  };
+  for_each_index(static_cast<int>(areas.size()), read);
+  if (own) {
+    areas.push_back({parties.own_x_nodes, std::move(*own)});
+  }
+  return is_plainly_upper(std::move(areas), parties.x_count);
+}
+
+/// Leaves `point` with the answers to the test, or null if an area has failed.
+Task<bool> passes_test(Coordinator& coordinator, CheckedPoint& point) {
+  const Parties& parties = *coordinator.parties();
+  if (parties.tests_briefly()) {
+    std::optional<BlendEnds> own = point->at.area ? plain_ends_of(*point->at.area) : std::nullopt;
+    if (own || !point->at.area) {
+      point = co_await coordinator.test_branch(point, true);
+      if (point && is_plainly_upper(parties, point, std::move(own))) {
+        co_return true;
+      }
+    }
+  }
+  if (point) {
+    point = co_await coordinator.test_branch(point);
+  }
+  const Noses noses = point ? noses_at(parties, point) : Noses::some;
   if (noses != Noses::uncounted) {
     co_return noses == Noses::none;
   }
-  co_return !co_await has_upper_twin(coordinator, std::move(tested));
+  co_return !co_await has_upper_twin(coordinator, point);
+}
+
+void tell_quarter_turns(const Interior& area, Answer& answer) {
+  Rings rings = rings_of(area.network(), area.state());
+  const std::vector<int> turns = quarter_turns_of(area.network(), area.state(), rings);
+  answer.mutable_quarter_turns()->Assign(turns.begin(), turns.end());
 }
 
 std::vector<double> place_of(const Position& root) {
@@ -117,11 +155,17 @@ void test_branch(const Interior& area, bool is_base_case, Answer& answer) {
   };
   for_each_index(2, work, !has_cheap_factors(area.network()) || 2 * std::ssize(area.ties()) >= least_shared_rows);
   if (is_base_case) {
-    Rings rings = rings_of(area.network(), area.state());
-    const std::vector<int> turns = quarter_turns_of(area.network(), area.state(), rings);
-    answer.mutable_quarter_turns()->Assign(turns.begin(), turns.end());
+    tell_quarter_turns(area, answer);
   }
   answer.set_hides_two_noses(hides_two_noses(noses, turned));
+}
+
+void test_branch_briefly(const Interior& area, const peer::Jacobian& known, bool is_base_case, Answer& answer) {
+  const std::optional<BlendEnds> ends = plain_ends_of(area);
+  *answer.mutable_ends() = ends ? told_ends(*ends, unpack(known, ends->loaded.rows() / 2)) : peer::BlendEnds();
+  if (is_base_case) {
+    tell_quarter_turns(area, answer);
+  }
 }
 
 Task<bool> is_upper(Coordinator& coordinator, CheckedPoint point) {
@@ -139,8 +183,7 @@ Task<bool> is_upper(Coordinator& coordinator, CheckedPoint point) {
       co_return true;
     }
   }
-  const CheckedPoint tested = co_await coordinator.test_branch(point);
-  co_return co_await passes_test(coordinator, tested);
+  co_return co_await passes_test(coordinator, point);
 }
 
 Task<Candidate> with_standing(Coordinator& coordinator, Candidate candidate, bool is_known_upper) {
@@ -159,7 +202,7 @@ Task<Candidate> with_standing(Coordinator& coordinator, Candidate candidate, boo
       candidate.standing = Standing::untested;
       co_return candidate;
     }
-    const CheckedPoint tested = co_await coordinator.test_branch(root);
+    CheckedPoint tested = root;
     const bool passes = co_await passes_test(coordinator, tested);
     if (!passes) {
       coordinator.note_lower_root(root);

@@ -2,7 +2,8 @@
 
 // The one test of a root: of a base case, a minor island or an outage, in a network of any size. It is on the upper
 // branch if the matrices of area/blend.hpp all have determinants of one sign. Each is the product of the areas' own and
-// the boundary system's, so the borders play no part.
+// the boundary system's, so the borders play no part. Where no mode is reversed at all, no sign can change, and among
+// many ties that is shown first, since it needs only the two ends.
 
 #include "solver/continuation/continuation.hpp"
 
@@ -10,9 +11,12 @@ namespace tieline::solver {
 
 /// An area's side of the test.
 void test_branch(const Interior& area, bool is_base_case, peer::PathAnswer& answer);
+/// `known` is the whole Jacobian that the driver holds of it.
+void test_branch_briefly(const Interior& area, const peer::Jacobian& known, bool is_base_case,
+                         peer::PathAnswer& answer);
 
-/// At any share. That takes one exchange beyond the budget, in which every area sends five Jacobians. The start of an
-/// outage is mostly shown to be upper without those: see start_branch.hpp.
+/// At any share. That takes one or two exchanges beyond the budget, in which every area sends Jacobians. The start of
+/// an outage is mostly shown to be upper without those: see start_branch.hpp.
 Task<bool> is_upper(Coordinator& coordinator, CheckedPoint point);
 
 /// Gives a root its `standing`, and leaves any other candidate as it is. An outage's root that `is_known_upper`, as the

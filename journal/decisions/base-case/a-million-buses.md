@@ -1,0 +1,60 @@
+# A base case of a million buses
+
+> What fills the combiner's link among 8,000 ties, and what shows a root to be upper with a fifth of the bytes?
+
+## The problem
+
+`hundred` took 25 to 31 s on a machine for each center, 40 ms and 100 Mbit/s apart, and its base case 13 s of that. `solve_study --bill`
+gives each exchange's bytes and CPU time. All the bytes go into one link.
+
+| `hundred`, at `3f79856e` | MB | CPU-s at the combiner |
+|---|--:|--:|
+| The first Jacobians | 13.3 | 0.5 |
+| Those that moved | 1.1 | 0.4 |
+| Flows and slopes, as doubles, in five exchanges | 5.8 | 0.1 |
+| Five blends, for the test of the branch | 39.1 | 2.5 |
+
+A full link also looks like silence, so a second combiner began, and that doubled the cost.
+
+## The brief test
+
+The five signs find a t at which (1 − t) J₀ + t J is singular. That is a negative eigenvalue of J₀⁻¹J, which the search for reversed modes looks for anyway.
+The weights between the ends matter only once some mode is reversed, to tell a pole from a nose. So each area first shows that it has no such mode, and sends only its two ends.
+If the boundary system has none either, the root is upper. Anything else takes the whole test, one exchange later.
+
+- Both ends travel as differences, from the Jacobian that the driver holds, and three bits more coarsely. Each row keeps its sums.
+- No determinant backs the search up at the boundary, so it must be surer. Eight drawn columns cost what one does, since a pass waits for memory.
+  Together they miss a mode with a chance of 3 in a billion, and need to fade only 2,000-fold: 3 to 5 passes, where one column took 4 to 18.
+
+I ran both tests on every root of about 2,200 random networks, with the brief one switched on at any size.
+
+| Networks | Both pass | Only the whole one passes | Both fail | Only the brief one passes |
+|---|--:|--:|--:|--:|
+| Plain, and overloaded | 2,614 | 550 | 373 | 0 |
+| Narrow ranges | 3,799 | 24 | 2,129 | 0 |
+| Feeders | 4,534 | 27 | 47 | 0 |
+
+Those networks are full of series capacitors, and the second column would cost them a round trip. So it is used above 100 ties only, where it passed in every study.
+
+## Each change's gain
+
+MB into the combiner, in one snapshot. `quarter` is `hundred` with 25 areas.
+
+| Change | `quarter` | `areas-70k` | `stitched-62k` |
+|---|--:|--:|--:|
+| The brief test: its exchange | 10.1 to 2.3 | 13.0 to 4.1 | 1.30 to 0.30 |
+| … and the combiner's CPU time for it, ms | 410 to 135 | 650 to 190 | 33 to 8 |
+| The first Jacobians as changes from the last snapshot's equivalents | 3.6 to 1.7 | 4.1 to 1.8 | |
+| Later ones likewise | 0.51 to 0.41 | 3.5 to 1.6 | |
+| Flows rounded as an outage's are: each later exchange | | 0.49 to 0.13 | |
+
+The changes are exact, so no snapshot's answer depends on the last. The first snapshot after a start sends whole ones. Hard outages get both gains too.
+
+## What lost
+
+| Idea | Result |
+|---|---|
+| Reducing the blends by regions on their way | Counted. In a plane, a region of k areas has about √k times an area's outer ties, so the regions' matrices have as many entries in all as the areas' |
+| Testing by products alone, one exchange for each | Not built: 4 to 18 round trips more in every study |
+| Differences two bits coarser still | 2.3 MB become 1.7 in `quarter`, and 4.1 become 3.6 in `areas-70k`. A step would be as large as a row's median coupling |
+| A difference's step from the newer matrix alone | A row that had become zero overflowed the code. The padded audit showed it |
