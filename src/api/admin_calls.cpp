@@ -61,9 +61,18 @@ void Calls::recover(Request& request, const Respond& respond) {
 }
 
 void Calls::assess_takeover(Request& request, const Respond& respond) {
+  const std::optional<std::uint64_t> standby = request.query.count("standby");
+  if (const auto certified_at_s = request.query.count("certified_at_s"); standby && certified_at_s) {
+    const ReplicaId replica{identity_.self.center, static_cast<std::uint32_t>(*standby)};
+    if (*certified_at_s < node::certified_at_s(federation_, certificates_.of(replica).value_or(""))) {
+      respond(failure(
+          {node::Obstacle::expired, "this standby's certificate is retired, since its center has issued a newer one"}));
+      return;
+    }
+  }
   or_refuse<node::SiteTakeover>(respond, [&](const node::SiteTakeover& takeover) {
     respond({.start = render_takeover(takeover, identity_)});
-  })(service_.assess_takeover(request.query.count("standby")));
+  })(service_.assess_takeover(standby));
 }
 
 void Calls::take_over(Request& request, const Respond& respond) {

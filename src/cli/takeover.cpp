@@ -20,6 +20,7 @@ using namespace std::chrono_literals;
 
 constexpr const char* path = "/v1/takeover";
 constexpr Client::Timeout short_timeout = 2s;
+constexpr int gone = 410;
 constexpr auto poll_gap = 500ms;
 
 struct TakeoverOptions {
@@ -95,29 +96,38 @@ void run_takeover(const TakeoverOptions& options) {
 
 }  // namespace
 
+bool stands_by(const node::NodeConfig& config) {
+  return config.is_standby && !node::has_been_started_on(config) && node::SeatFile(config).claim().seated_at == 0;
+}
+
 bool await_takeover(const node::NodeConfig& config) {
-  if (!config.is_standby || node::has_been_started_on(config) || node::SeatFile(config).claim().seated_at > 0) {
+  if (!stands_by(config)) {
     return true;
   }
   const std::filesystem::path folder = absolute(config.settings_file).parent_path();
   const std::string name = config.federation.name_of(config.self);
   const std::optional<WallTime> expires_at = node::expiry(config.certificate_pem);
+  const std::string call = fmt::format("{}?standby={}&certified_at_s={}", path, config.self.index,
+                                       node::certified_at_s(config.federation, config.certificate_pem));
   const auto is_vacant = [&] {
     if (expires_at < std::chrono::system_clock::now()) {
       throw std::runtime_error("this standby's certificate has expired, so it could not serve. Pack it anew");
     }
     const std::vector<Endpoint> replicas = center_endpoints(folder, node::Role::read, config.federation);
     return std::ranges::any_of(config.backup_replicas, [&](std::uint32_t backup) {
-      const Response response =
-          Client(replicas.at(backup)).get(fmt::format("{}?standby={}", path, config.self.index), short_timeout);
+      const Response response = Client(replicas.at(backup)).get(call, short_timeout);
+      if (response.status == gone) {
+        throw std::runtime_error(response.message() + ", so it could not serve. Pack it anew");
+      }
       const Json vacant = response.ok() ? expect(response).at("vacant") : Json::array();
       return std::ranges::count(vacant, Json(name)) > 0;
     });
   };
   boost::asio::io_context loop;
   const StopSignals signals(loop, [&] { loop.stop(); });
-  fmt::print(stderr, "tieline: this standby for {} waits for `tieline takeover`\n", name);
-  while (!loop.stopped() && !is_vacant()) {
+  bool may_start = is_vacant();
+  fmt::print(stderr, "tieline: this standby for {} {}\n", name, standby_waits);
+  for (; !may_start && !loop.stopped(); may_start = is_vacant()) {
     loop.run_for(2 * poll_gap);
   }
   return !StopSignals::release();

@@ -17,6 +17,7 @@
 #include "cli/options.hpp"
 #include "cli/ownership.hpp"
 #include "cli/present_charter.hpp"
+#include "cli/takeover.hpp"
 #include "node/settings/config.hpp"
 #include "node/settings/layout.hpp"
 
@@ -36,6 +37,7 @@ struct Local {
   Process process;
   std::uintmax_t log_start = 0;  ///< Where this run's lines begin.
   std::string model_version;
+  bool stands_by = false;
 
   [[nodiscard]] std::string name() const { return config.federation.name_of(config.self); }
   [[nodiscard]] fs::path folder() const { return config_file.parent_path(); }
@@ -90,7 +92,8 @@ std::vector<Local> read_locals(const UpOptions& options) {
     const fs::path folder = node::center_folder(options.federation, federation.membership.at(replica.center).name);
     const fs::path file = node::replica_file(folder, replica.index);
     node::NodeConfig config = node::read_node_config(file, federation);
-    locals.push_back({fs::canonical(file), std::move(config)});
+    const bool waits = stands_by(config);
+    locals.push_back({.config_file = fs::canonical(file), .config = std::move(config), .stands_by = waits});
   }
   return locals;
 }
@@ -165,6 +168,17 @@ void await_health(const std::vector<Local>& locals, const std::function<bool()>&
   std::ranges::for_each(locals, require_running);
 }
 
+/// For one that has just been started.
+void await_standing_by(const Local& local, const std::function<bool()>& keep_trying) {
+  while (read_file(local.log()).find(standby_waits, local.log_start) == std::string::npos) {
+    require_running(local);
+    if (!keep_trying()) {
+      throw std::runtime_error(fmt::format("{} does not stand by. See {}", local.name(), local.log().string()));
+    }
+    std::this_thread::sleep_for(poll_gap);
+  }
+}
+
 /// Through any of one center's replicas.
 Loaded load_model(std::span<Local> replicas, const Listing& listed, const std::function<bool()>& keep_trying) {
   std::vector<Endpoint> endpoints;
@@ -205,6 +219,7 @@ void up(const UpOptions& options) {
   const std::vector<NodeEntry> earlier = read_nodes(options.federation);
   const auto running = running_replicas(options.federation);
   std::vector<Process> started;
+  std::vector<Local> standbys;
   std::vector<Loaded> loaded;
   try {
     for (Local& local : locals) {
@@ -213,9 +228,14 @@ void up(const UpOptions& options) {
       } else {
         start(local, options.lifetime);
         started.push_back(local.process);
+        if (local.stands_by) {
+          await_standing_by(local, keep_trying);
+        }
       }
     }
     fmt::print("Replicas started: {}. Already running: {}.\n", started.size(), locals.size() - started.size());
+    std::ranges::copy_if(locals, std::back_inserter(standbys), &Local::stands_by);
+    std::erase_if(locals, [](const Local& local) { return local.stands_by; });
     await_health(locals, keep_trying);
     loaded = load_models(locals, nodes_file(options.federation), earlier, keep_trying);
   } catch (...) {
@@ -229,6 +249,11 @@ void up(const UpOptions& options) {
       losses.push_back(*each.loss);
     }
     unwritten = unwritten ? unwritten : each.unwritten;
+  }
+  const bool any_serves = !locals.empty();
+  for (const Local& standby : standbys) {
+    fmt::print("{} is a standby, and serves only after `tieline takeover`.\n", standby.name());
+    locals.push_back(standby);
   }
   try {
     list_nodes(options, locals, earlier);
@@ -244,8 +269,11 @@ void up(const UpOptions& options) {
   if (unwritten) {
     throw std::runtime_error(*unwritten + ". The replicas are healthy and go on; run this again once that is mended");
   }
-  fmt::print("All are healthy and have their models, after {:.1f} s. They are listed in {}.\n",
-             std::chrono::duration<double>(Clock::now() - began).count(), nodes_file(options.federation).string());
+  if (any_serves) {
+    fmt::print("All {}are healthy and have their models, after {:.1f} s. They are listed in {}.\n",
+               standbys.empty() ? "" : "others ", std::chrono::duration<double>(Clock::now() - began).count(),
+               nodes_file(options.federation).string());
+  }
 }
 
 void add_up(CLI::App& app) {

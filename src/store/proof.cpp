@@ -81,7 +81,9 @@ bool Proof::suffices(const Polled& polled) {
   if (context_.healthy) {  // It only copies old solutions, and has every record.
     return rests_on(Ground::healthy_majority);
   }
-  if (polled.has_moved) {
+  // A takeover has shut the old process out, and no backup replica answers until its last lease is over.
+  const bool succeeds_ousted = context_.witness.enrolled() && context_.witness.is_vacant(context_.self.index);
+  if (polled.has_moved && !succeeds_ousted) {
     return fails(
         "it last ran on another machine or in another folder, and that process may still be serving with the absent "
         "replicas");

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from deployment import Deployment, Installed, synth
 from namespaces import in_namespaces
-from open_bugs import open_bug, promised, within
+from open_bugs import promised, within
 
 from harness.replica import wait_until
 from history import machines
@@ -119,6 +119,29 @@ def test_the_backup_site_takes_over_with_nothing_lost(program, tmp_path, fate):
 
 
 @in_namespaces
+def test_a_ledger_with_a_takeover_is_verified_backed_up_and_restored(program, tmp_path):
+    with TwoSites(program, tmp_path).running() as sites:
+        sites.start(sites.standbys)
+        sites.must_publish(1)
+        sites.await_readiness()
+        sites.kill(*sites.primary)
+        assert sites.take_over().returncode == 0
+        sites.publish_from_the_backup(2)
+        wait_until(lambda: all(each.is_healthy() for each in sites.standbys), "the standbys have copied everything")
+        for number, replica in enumerate((sites.backup, sites.standbys[0], sites.centers["area-2"][0])):
+            settings, copy = ("--config", replica.settings), tmp_path / f"backup-{number}"
+            for snapshot in (1, 2):
+                assert "chain holds" in program.succeed("verify", *settings, snapshot)
+            program.succeed("backup", *settings, copy)
+            sites.kill(replica)
+            shutil.rmtree(replica.data_dir)
+            program.succeed("restore", *settings, copy)
+            sites.restart([replica])
+            assert replica.get("/v1/solutions/latest")["solution"]["snapshot"] == 2
+        sites.publish_from_the_backup(3)
+
+
+@in_namespaces
 def test_a_takeover_needs_one_standby_that_can_serve(program, tmp_path):
     with TwoSites(program, tmp_path).running() as sites:
         sites.must_publish(1)
@@ -140,7 +163,6 @@ def test_a_standby_whose_certificate_expires_says_so_and_ends(program, tmp_path)
     assert "certificate has expired" in ended.stderr
 
 
-@open_bug("retired-standby-passes-for-ready")
 @in_namespaces
 def test_the_drill_tells_of_standbys_that_were_packed_before_a_renewal(program, tmp_path):
     sites = TwoSites(program, tmp_path)
@@ -150,6 +172,7 @@ def test_the_drill_tells_of_standbys_that_were_packed_before_a_renewal(program, 
         sites.must_publish(1)
         is_ready = within(30, lambda: "nothing is lost" in sites.take_over("--dry-run").stdout)
         promised(not is_ready, "the drill passes with standbys whose certificates are retired")
+        assert all(each.has_ended() and "is retired" in sites.log(each) for each in sites.standbys)
 
 
 @in_namespaces
@@ -161,14 +184,14 @@ def test_a_backup_site_that_lags_says_what_it_would_lose_and_the_primary_can_be_
         sites.part(sites.primary, [sites.backup])
         sites.must_publish(2)
         assert sites.backup.get("/v1/solutions/latest?allow_stale=true")["solution"]["snapshot"] == 1
-        sites.kill(*sites.primary)
-        sites.part([], [])
+        sites.kill(*sites.primary)  # The cut stays, or their kernels would still deliver what they had sent.
 
         refused = sites.take_over()
         assert refused.returncode != 0
-        assert "part of solution 2 would be lost" in refused.stdout
+        assert "part of solution 2 would be lost" in refused.stdout, refused
         assert not sites.backup.get("/v1/takeover")["vacant"]
         assert sites.take_over("--accept-loss").returncode == 0
+        sites.part([], [])
         sites.publish_from_the_backup(3)
         assert within(60, lambda: "lost its part of solution 2" in str(sites.backup.get("/v1/status")["warnings"]))
 
@@ -184,7 +207,6 @@ def test_a_backup_site_that_lags_says_what_it_would_lose_and_the_primary_can_be_
         sites.publish_from_the_backup(4)
 
 
-@open_bug("up-takes-the-primary-for-its-standby")
 @in_namespaces
 def test_up_does_not_call_a_waiting_standby_healthy(program, tmp_path):
     with TwoSites(program, tmp_path).running() as sites:
@@ -197,9 +219,10 @@ def test_up_does_not_call_a_waiting_standby_healthy(program, tmp_path):
         )
         assert "Replicas started: 1" in started.stdout, started
         promised("All are healthy" not in started.stdout, "it has asked the primary's replica of that name")
+        assert (started.returncode, "area-1/0 is a standby" in started.stdout) == (0, True), started
+        program.succeed("down", folder)
 
 
-@open_bug("takeover-awaits-every-backup-replica")
 @in_namespaces
 def test_a_backup_site_of_two_replicas_takes_over_with_one(program, tmp_path):
     with TwoSites(program, tmp_path, replicas=5).running() as sites:
@@ -209,6 +232,7 @@ def test_a_backup_site_of_two_replicas_takes_over_with_one(program, tmp_path):
         sites.kill(*sites.primary, sites.centers["area-1"][3])
         wait_until(lambda: sites.backup.call("POST", "/v1/takeover?accept_loss=true").status == 200, "it takes over")
         promised(within(45, sites.backup.is_healthy), "four of five replicas run, and do not serve")
+        sites.publish_from_the_backup(2)
 
 
 @in_namespaces

@@ -261,7 +261,7 @@ BUGS = (
     Bug(
         "moved-replica-needs-no-fence",
         "src/store/proof.cpp",
-        "if (polled.has_moved)",
+        "if (polled.has_moved && !succeeds_ousted)",
         "if (false)",
         (simulator("store", "Witnessed.*"),),
     ),

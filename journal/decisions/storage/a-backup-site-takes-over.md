@@ -35,7 +35,13 @@ most other centers at once, or if its backup replica restarts while they are awa
 **What a tester found.** It shut the primary out although no standby ran, or their certificates had expired meanwhile. And with one
 standby of two, a majority, the center never served: a moved replica waited for every sibling to fence its old process. Now the
 standbys name themselves as they poll, and a takeover needs enough of them. A place that is still vacant holds nothing and
-serves nobody, so a start does not wait for it. A standby whose certificate a later `renew` has retired still passes for ready.
+serves nobody, so a start does not wait for it.
+
+Three more were cured later. A standby now says when its certificate starts, and one that a `renew` has retired gets 410, does not count, and ends.
+`up` asked the standby's address for its health, which the primary answers, so it now waits for the standby's own log line instead. And with a backup
+replica down, a standby waited for every sibling to fence its old process. The lease has done that already, so the successor of an ousted
+machine does not count as moved. It must still show, by the ledger, that those present hold all that was confirmed. That path runs
+in `test_two_sites.py` only, since the simulator's center has one backup replica.
 
 **Addresses** were left to the name server: the dialer already tries every address of a name.
 

@@ -57,6 +57,12 @@ struct Certified {
 /// TLS alone accepts the signature of any member's authority.
 std::optional<Certified> identify(const FederationConfig& federation, std::string_view certificate_pem);
 
+/// The Unix time at which it starts, or 0 unless `identify` knows it.
+inline std::uint64_t certified_at_s(const FederationConfig& federation, std::string_view certificate_pem) {
+  const std::optional<Certified> certified = identify(federation, certificate_pem);
+  return certified ? certified->recency.valid_from.time_since_epoch() / std::chrono::seconds(1) : 0;
+}
+
 /// The replica that a certificate names, whoever has signed it.
 std::optional<ReplicaId> replica_claimed_by(std::string_view certificate_pem);
 
