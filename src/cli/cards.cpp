@@ -175,6 +175,28 @@ void pair_namesakes(Declared& declared) {
   }
 }
 
+/// Neighbours' RAW files may write a transformer from opposite ends. One name stands for both, and the importer of the
+/// other owner turns its branch to fit the charter. Until then that owner lacks the tie, so no snapshot is published.
+void pair_reversed(Declared& declared, std::span<const Boundary> present, TieReview& review) {
+  static const std::regex branch(R"(([LT])-(\d{1,9})-(\d{1,9})-([^- a-z]{0,9}))");
+  for (auto& [name, ends] : declared) {
+    std::smatch parts;
+    if (ends.size() != 1 || !std::regex_match(name, parts, branch)) {
+      continue;
+    }
+    const auto other = declared.find(parts.format("$1-$3-$2-$4"));
+    if (other == declared.end() || other->second.size() != 1 || other->second.front().first == ends.front().first ||
+        std::ranges::count(present, other->first, &Boundary::name) > 0) {
+      continue;
+    }
+    const Center* turning = other->second.front().first;
+    review.turned.push_back(fmt::format("{} has the boundary {} as {}", turning->name, name, other->first));
+    ends.emplace_back(turning, ends.front().second);
+    std::ranges::sort(ends);
+    declared.erase(other);
+  }
+}
+
 /// The first card's owner has the from end, and gives the nominal voltage.
 void review_boundaries(std::span<const PublicCard> cards, std::span<const Boundary> present, TieReview& review) {
   // Far above the numbers that owners give.
@@ -193,6 +215,7 @@ void review_boundaries(std::span<const PublicCard> cards, std::span<const Bounda
     next_tie = std::max(next_tie, raw(boundary.tie) + 1);
   }
   pair_namesakes(declared);
+  pair_reversed(declared, present, review);
   std::map<std::string, std::pair<std::string, const Center*>> unpaired;
   for (const auto& [name, ends] : declared) {
     const auto& [from, from_kv] = ends.front();

@@ -68,6 +68,7 @@ struct TieReview {
   std::vector<std::string> remarks;           ///< On ties that lack a partner but are open, and so do no harm.
   std::vector<Boundary> boundaries;           ///< Those that two cards name. `matched` counts them.
   std::vector<std::string> outer_boundaries;  ///< Those that one card names, in words.
+  std::vector<std::string> turned;            ///< Those that one owner has from the other end, in words.
 };
 
 /// And the DC lines, which `matched` does not count. A boundary that is among `present` keeps its tie's number.

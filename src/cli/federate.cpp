@@ -47,6 +47,9 @@ void check_ties(const std::vector<PublicCard>& cards) {
   for (const std::string& boundary : review.outer_boundaries) {
     fmt::print("No other card has the boundary {}, so the power that its owner states is drawn there\n", boundary);
   }
+  for (const std::string& boundary : review.turned) {
+    fmt::print("{}. It must import with --watch, which turns that branch round\n", boundary);
+  }
   for (const std::string& remark : review.remarks) {
     fmt::print("{}; it must stay open\n", remark);
   }

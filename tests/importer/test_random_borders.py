@@ -6,10 +6,7 @@ import pytest
 from drawn_networks import TwoStations, pandapower_states
 from founding import founded, submitted
 from importing import areas, imported
-from open_bugs import open_bug, promised
 from raw_records import network, raw
-
-from harness.replica import Refused
 
 
 def state_of(results):
@@ -73,14 +70,15 @@ def test_raw(program, tmp_path, seed):
     assert_like_whole(program, tmp_path, *files, by_area=True)
 
 
-@open_bug("reversed-transformer-founds-no-federation")
-def test_a_transformer_may_be_written_from_either_end(program, tmp_path):
-    west, east = (two_areas([], [f"{ends} x1_2=0.1"]) for ends in ("ibus=2 jbus=3 ang1=5", "ibus=3 jbus=2 ang1=-5"))
-    try:
-        assert_like_whole(program, tmp_path, west, west, east, by_area=True)
-    except Refused as refusal:
-        promised("in the same order" not in str(refusal), str(refusal))
-        raise
+@pytest.mark.parametrize("own_bus_first", [True, False])
+@pytest.mark.parametrize("ratio", [1, 1.05])
+def test_a_transformer_may_be_written_from_either_end(program, tmp_path, own_bus_first, ratio):
+    """Each winding keeps its ratio, so both files have the same two-port."""
+    forth, back = (
+        two_areas([], [f"{ends} r1_2=0.01 x1_2=0.1"])
+        for ends in (f"ibus=2 jbus=3 ang1=5 windv1={ratio}", f"ibus=3 jbus=2 ang1=-5 windv2={ratio}")
+    )
+    assert_like_whole(program, tmp_path, forth, *((forth, back) if own_bus_first else (back, forth)), by_area=True)
 
 
 @pytest.mark.parametrize("seed", range(2))

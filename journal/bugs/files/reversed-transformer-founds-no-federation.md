@@ -1,8 +1,7 @@
 # A transformer that neighbours write from opposite ends founds no federation
 
 `reversed-transformer-founds-no-federation`. It is what the fix of `tie-written-from-its-other-end-is-no-tie` left,
-which a model tester of the part "connectors" found. **It is still open.** `federate` refuses, and says which file to
-change.
+which a model tester of the part "connectors" found. `federate` refused, and said which file to change.
 
 ## Cause
 
@@ -25,6 +24,13 @@ Two more were weighed for 0.9.0, and not built. Turning under a new public name 
 lose the tie from its charter. Turning only where the charter asks for it needs no guess, but a tap changer that is turned round has an impedance that follows its
 taps, which a tie may not have.
 
+## Fix
+
+The last of those was built after all. `federate` keeps one of the two names, and the importer of the other owner turns the branch when it
+finds only that name in the charter. The tap changer is left out: the second half has none anyway, and a snapshot may state the impedance that follows
+a new ratio. An owner that has not turned its branch lacks the tie, so the snapshot is refused and nothing wrong is published.
+A single import has no charter, so that owner needs `--watch`. Three windings, and two of one circuit, are still refused by `federate`.
+
 ## Test
 
-`test_a_transformer_may_be_written_from_either_end`, in `tests/importer/test_random_borders.py`. It is expected to fail.
+`test_a_transformer_may_be_written_from_either_end`, in `tests/importer/test_random_borders.py`.

@@ -26,6 +26,7 @@ from tieline.importer.raw_case import RATES, Case, key_of
 from tieline.importer.refusal import BadInput, listed, refuse
 from tieline.importer.stated_flows import lack_voltages, midpoint_flows
 from tieline.importer.stated_voltages import holds_solution
+from tieline.importer.turning import from_the_other_end, to_be_turned, turn
 
 MIDPOINT_ITERATIONS = 20
 
@@ -182,10 +183,21 @@ def _add_former_names(names: dict[int, list[str]], former: dict[int, str], paire
             names[row].append(former[row])
 
 
-def _name_midpoints(model: Model, cut: Any, options: Options, case: Case | None) -> None:
-    branches, kv, former = model["branch"], model["bus"].base_kv, former_names(case) if case else {}
-    branches.loc[cut, "boundary"], ties = "", branches[cut]
+def _midpoint_names(model: Model, inside: Any, paired: frozenset[str] | None) -> dict[int, list[str]]:
+    """By branch that leaves the area. Those that the charter has from their other end are turned."""
+    branches, kv = model["branch"], model["bus"].base_kv
+    ties = branches[(branches.to_bus != NONE) & (inside[branches.from_bus] != inside[branches.to_bus])]
     names = {tie.Index: _names_of_midpoint(tie.name, kv[tie.from_bus] == kv[tie.to_bus]) for tie in ties.itertuples()}
+    if rows := to_be_turned(names, frozenset(paired or ())):
+        turn(model, rows)
+        names |= {row: [from_the_other_end(names[row][0])] for row in rows}
+    return names
+
+
+def _name_midpoints(model: Model, names: dict[int, list[str]], options: Options, case: Case | None) -> None:
+    branches, former = model["branch"], former_names(case) if case else {}
+    cut = branches.index.isin(names)
+    branches.loc[cut, "boundary"], ties = "", branches[cut]
     public = pd.Series([each[0] for each in names.values()], ties.index, dtype=object)
     ranked = _names_by_impedance(ties, public, case)
     renamed = {row: former[key] for row, key in ties.name.map(key_of).items() if key in former}
@@ -215,7 +227,7 @@ def _note_unpaired(model: Model, ties: pd.DataFrame, far_areas: Any, paired: fro
 
 def _cut_branches(model: Model, inside: Any, options: Options, case: Case | None) -> None:
     """The from end's half has the transformer. Each half has its own end's shunt and limits."""
-    branches = model["branch"]
+    names, branches = _midpoint_names(model, inside, options.boundaries), model["branch"]
     has_from, has_to = inside[branches.from_bus], inside[branches.to_bus] & (branches.to_bus != NONE)
     leaves, arrives = (has_from & ~has_to & (branches.to_bus != NONE)).to_numpy(), (has_to & ~has_from).to_numpy()
     cut = leaves | arrives
@@ -253,7 +265,7 @@ def _cut_branches(model: Model, inside: Any, options: Options, case: Case | None
         model.keep("limit", ~is_abroad | is_sole)
         model.add("limit", **dict(far.items()))
 
-    _name_midpoints(model, cut, options, case)
+    _name_midpoints(model, names, options, case)
     if options.boundaries is not None and cut.any():
         far_buses = np.where(arrives, branches.from_bus, branches.to_bus)[cut]
         _note_unpaired(model, branches[cut], model["bus"].area.to_numpy()[far_buses], options.boundaries)

@@ -1,0 +1,53 @@
+"""A cut branch's first half has its ratio, so both neighbours must take the same end for the first.
+
+One file cannot tell which that is. The charter does, by the order of the buses in the boundary's name.
+"""
+
+from __future__ import annotations
+
+import re
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+
+from tieline.importer.balance import ratios_and_factors
+from tieline.importer.model import Model
+from tieline.importer.refusal import listed
+
+
+def from_the_other_end(name: str) -> str:
+    return re.sub(r"^([LT])-(\d+)-(\d+)-", r"\1-\3-\2-", name)
+
+
+def to_be_turned(names: Mapping[int, list[str]], paired: frozenset[str]) -> list[int]:
+    """`names` has, by cut branch, all that a charter may call its midpoint."""
+    taken = {name for known in names.values() for name in known}
+    return [
+        row
+        for row, known in names.items()
+        if paired.isdisjoint(known) and from_the_other_end(known[0]) in paired - taken
+    ]
+
+
+def turn(model: Model, rows: list[int]) -> None:
+    """Each becomes the same two-port, written from its other end. Its impedance then follows its ratio, which a
+    snapshot can state but a tap changer cannot."""
+    branches, (ratios, factors) = model["branch"], ratios_and_factors(model)
+    old, ratio = branches.loc[rows].copy(), ratios[rows]
+    scale: Any = np.abs(ratio) ** 2
+    branches.loc[rows, "from_bus"], branches.loc[rows, "to_bus"] = old.to_bus, old.from_bus
+    branches.loc[rows, "tap"], branches.loc[rows, "shift_deg"] = 1 / np.abs(ratio), 0.0 - np.angle(ratio, deg=True)
+    for part in "rx":
+        branches.loc[rows, f"{part}_pu"] = old[f"{part}_pu"] * factors[part][rows] * scale
+    for part in "gb":
+        both, more = (old[f"{part}{kind}_pu"] * factors[part][rows] / scale for kind in ("", "_asym"))
+        branches.loc[rows, f"{part}_pu"], branches.loc[rows, f"{part}_asym_pu"] = both + more, 0.0 - more
+    if model.count("limit"):
+        limits = model["limit"]
+        limits["end"] = np.where(limits.branch.isin(rows) == (limits.end == "from"), "to", "from")
+    if model.count("tap"):
+        taps = model["tap"]
+        what = "tap changers that keep the file's position, since the charter has their tie from its other end"
+        model.remarks += listed(what, taps.name[taps.branch.isin(rows) & taps.regulates])
+        model.keep("tap", ~taps.branch.isin(rows))
