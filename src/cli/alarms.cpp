@@ -57,7 +57,7 @@ void alarms(const AlarmsOptions& options) {
     fmt::print("A NEWER ESTIMATE exists, of snapshot {}: see `tieline constraints`\n",
                text_of(expect(live).at("snapshot")));
   }
-  print_alarms(answer, names_in(expect(replica_client.get(own, Client::usual_timeout))), options.rows);
+  print_alarms(answer, titles_in(expect(replica_client.get(own, Client::usual_timeout))), options.rows);
 }
 
 }  // namespace

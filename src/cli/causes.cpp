@@ -84,7 +84,7 @@ void causes(const CausesOptions& options) {
     print_notice(answer, options.notice);
   } else {
     const std::string own = solution_path(answer.at("snapshot")) + "/area?lists=contingencies";
-    print_causes(answer, names_in(expect(replica_client.get(own, Client::usual_timeout))), options.rows);
+    print_causes(answer, titles_in(expect(replica_client.get(own, Client::usual_timeout))), options.rows);
   }
 }
 

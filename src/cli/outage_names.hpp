@@ -11,7 +11,9 @@ namespace tieline::cli {
 using Names = std::map<std::string, std::string>;
 
 Names names_in(const Json& area);
-/// `outage` is one of this center's names, or any center's key. Throws InputError.
-std::string key_of(const std::string& outage, const Names& names);
+/// For people: the labels of what each takes, if those say more than its name.
+Names titles_in(const Json& area);
+/// `outage` is one of this center's names, the title of just one, or any center's key. Throws InputError.
+std::string key_of(const std::string& outage, const Names& names, const Names& titles = {});
 
 }  // namespace tieline::cli

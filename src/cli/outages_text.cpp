@@ -71,7 +71,7 @@ void print_settled_counts(const Json& solution) {
 }
 
 void print_troubled_outages(const Json& area, std::size_t rows) {
-  const Names names = names_in(area);
+  const Names names = titles_in(area);
   print_unsolved(area, names, rows);
   print_unconnected(area, names, rows);
   print_losses(area, names, rows);

@@ -112,7 +112,7 @@ void print_measurements(const Json& area, std::size_t rows) {
 }
 
 void print_findings(const Json& area, std::size_t rows) {
-  const Names names = names_in(area);
+  const Names names = titles_in(area);
   const Json& outage = area.at("contingency");
   fmt::print("\n{}, {}{}: slack {} MW, lost load {} MW, {} unrated branches\n", text_of(area.at("center")),
              outage.is_null() ? "base case" : "after outage " + outage_text(outage, "another center", names),
@@ -173,7 +173,7 @@ void print_last_state(const Json& area, std::size_t rows) {
   const Json& entry = *std::find_if(unsolved.begin(), unsolved.end(),
                                     [&](const Json& each) { return each.at("contingency") == area.at("contingency"); });
   fmt::print("\nOutage {} has NO SOLUTION: {}\n",
-             outage_text(entry.at("contingency"), entry.at("center"), names_in(area)), verdict_text(entry));
+             outage_text(entry.at("contingency"), entry.at("center"), titles_in(area)), verdict_text(entry));
   fmt::print("{}, in the last state that held, with a share of {} of that outage\n", text_of(area.at("center")),
              fixed(area.at("share"), 2));
   print_list(entry.at("gave_way"), "Buses here that gave way, the fastest first", {"bus", "base_vm_pu", "vm_pu"}, rows);
@@ -272,11 +272,12 @@ void show(const ShowOptions& options) {
                               Client::usual_timeout);
   };
   const auto get = [&](const std::string& part) { return expect(fetch(part)); };
-  const auto own_names = [&] { return names_in(get("area?lists=contingencies")); };
   const std::string stage = options.settled ? "stage=settled" : "stage=instant";
   std::string area = "area?" + stage;
   if (!options.contingency.empty()) {
-    area += "&contingency=" + key_of(options.contingency, own_names()) + (options.last_state ? "&last_state=true" : "");
+    const Json own = get("area?lists=contingencies");
+    area += "&contingency=" + key_of(options.contingency, names_in(own), titles_in(own)) +
+            (options.last_state ? "&last_state=true" : "");
   }
   if (options.json) {
     if (options.area || !options.contingency.empty()) {
@@ -294,7 +295,7 @@ void show(const ShowOptions& options) {
     fmt::print("{}", caution_lines(own));
     options.ties
         ? print_ties(read.at("solution"), own, options.rows)
-        : print_outages(get("contingencies?order=margin&" + stage).at("contingencies"), names_in(own), options.rows);
+        : print_outages(get("contingencies?order=margin&" + stage).at("contingencies"), titles_in(own), options.rows);
   } else {
     const Json state =
         read_area(replica_client,
@@ -320,7 +321,7 @@ void add_show(CLI::App& app) {
   CLI::Option* area = command.add_flag("--area", options->area, "Also the center's voltages, outputs and flows");
   CLI::Option* outage =
       command.add_option("--contingency", options->contingency,
-                         "The state after one outage: this center's name for it, or any center's key");
+                         "The state after one outage: this center's name or title for it, or any center's key");
   command.add_flag("--last-state", options->last_state, "Of a collapse: the last state that held on the way")
       ->needs(outage);
   add_settled_flag(command, options->settled);

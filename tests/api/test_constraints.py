@@ -69,6 +69,9 @@ def test_an_outage_is_called_by_the_labels_of_what_it_takes(stage):
     (risk,) = live(scene[2])["risks"]
     assert (risk["kind"], risk["count"]) == ("loss_here", 1)
     assert "Lane, with 20.0 MW" in risk["message"]
+    for words in (("show",), ("show", "--contingencies"), ("show", "--contingency", "Lane"), ("causes",)):
+        said = scene.command(words[0], 2, *words[1:]).stdout
+        assert ("Lane" in said, uuid in said) == (True, False), said
 
 
 def test_the_command_folds_a_pocket_and_acknowledges_it_whole(shire):
