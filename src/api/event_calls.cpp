@@ -64,9 +64,11 @@ void Calls::events(Request& request, const Respond& respond) {
                        "with 0 for all that this one has"}));
       return;
     }
-    const Stream stream{last, with_alarms, with_estimates ? std::optional<std::uint64_t>(0) : std::nullopt, wanted};
+    Stream stream{last, with_alarms, with_estimates ? std::optional<std::uint64_t>(0) : std::nullopt, wanted};
     // An id with no data fires no event, but a standard client resumes from it if the stream breaks before the first.
-    respond(self->event_piece(given ? "" : fmt::format("id: {}\n\n", id), stream));
+    std::string start = given ? "" : fmt::format("id: {}\n\n", id);
+    start += !given && stream.turn ? self->estimate_events(*stream.turn) : "";
+    respond(self->event_piece(std::move(start), stream));
   };
   service_.check_health([=, self = shared_from_this()](const auto& unready_reason) {
     if (unready_reason) {
