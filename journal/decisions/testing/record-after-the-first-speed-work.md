@@ -58,6 +58,10 @@ snapshots, and were ordered faster than those gaps served them. So a lack of CPU
 **Two estimates were missing.** In 6103 one center was paused and another had impossible readings. The estimate diverged at two centers, which is right. At the third it stayed
 pending until a further center was cut off. In 6105 a center alone submitted an ID a billion too high, and got no estimate of the three others. Both are untraced.
 
+Later, `tests/study/test_estimates_in_two_troubles.py` staged both, and neither showed. Beside a paused center and impossible readings, every study ended and the sound centers
+had an estimate. By design a center that is alone with an ID gets none, unless it finds one of the others away just at the refusal, and then it does.
+The checker asks for one whenever a missing center was down, which may be what 6105 met. The records were not kept, so that is a guess.
+
 ## Forty members
 
 Forty members of three replicas solved 3,200 buses. The bytes that each sent showed the six delegates that the rule predicts. Faults struck after the last submission,
