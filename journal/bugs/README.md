@@ -184,6 +184,7 @@
 - [A trend joined two different lines](clients/trend-joins-two-different-lines.md)
 - [The trend of a retired line was not found](clients/trend-of-retired-equipment-is-not-found.md)
 - [`until` skipped solutions that were measured out of order](clients/until-skips-solutions-measured-out-of-order.md)
+- [A center's vanished load gave its neighbours no caution](clients/vanished-load-gives-neighbours-no-caution.md)
 - [A parted replica called a published snapshot pending](clients/wait-stays-pending-at-parted-replica.md)
 - [Waiting reads leaked at a stop](clients/waiting-reads-leak-at-a-stop.md)
 - [`watch` skipped outcomes after every center was restored](clients/watch-skips-outcomes-after-a-restore.md)

@@ -85,6 +85,8 @@ class Danger:
     outage: str | None = None
     place: Callable = in_the_valley
     query: str = ""
+    is_a_change: bool = False
+    """From the solution before, which a study does not have."""
 
 
 DANGERS = {
@@ -98,6 +100,7 @@ DANGERS = {
     "settled_violation": Danger("1 VIOLATIONS", {2: ["load,1,p,110", "branch,Old,rate_a,90"]}, "North"),
     "differs": Danger("DATA DO NOT FIT", {2: ["bus,Town,vm_measured,1.08"]}),
     "unbalanced": Danger("distorts every center", {2: [f"branch,Tie {tie},p_measured,-300" for tie in (1, 2, 3)]}),
+    "jump": Danger("HAS JUMPED", {2: ["load,1,p,250"]}, is_a_change=True),
     "split": Danger("SPLIT into 2 islands", {3: FAR_APART}),
     "shortfall": Danger("1 SHORTFALL", {3: FAR_APART}),
     "unsolved_island": Danger("area-3 has no solution", {3: [*FAR_APART, "load,4,p,50"]}),
@@ -202,18 +205,22 @@ def test_every_view_tells_of_every_danger(stage, browser, promtool, tmp_path, ki
     danger = DANGERS[kind]
     scene = danger.place(stage)
     scene.queries[1] = danger.query
+    if danger.is_a_change:
+        scene.publish()
     scene.publish(danger.rows)
     for name in ("instant", "settled"):
         assert kind in [caution["kind"] for caution in scene.read(2, f"area?lists=&stage={name}")["cautions"]]
     views = commands_views(scene, tmp_path) | pythons_views(scene)
+    views = {view: said for view, said in views.items() if not (danger.is_a_change and "study" in view)}
     assert [view for view, said in views.items() if danger.words not in said] == []
     for command, *words in (("history",), ("watch", "--from-start")):
-        said = scene.command(command, 2, *words, "--count", 1).stdout
+        said = scene.command(command, 2, *words, "--count", scene.last).stdout
         assert kind.replace("_", " ") in said or danger.words in said, command
     alert = f'alertname="{OWN_ALERTS[kind]}"' if kind in OWN_ALERTS else f'kind="{kind}"'
     expect_alerts(promtool, tmp_path, [scrape(scene)] * 4, alert, 1)
     for part in consoles_views(scene, browser):
-        see(browser, part, danger.words)
+        if not (danger.is_a_change and "study" in part):
+            see(browser, part, danger.words)
 
 
 def test_an_open_console_shows_each_caution_as_it_comes_and_goes(valley, browser):  # noqa: F811

@@ -102,6 +102,18 @@ class Account {
     add(Kind::differs, differing + solution_.changed_while_absent.size(), "DATA DO NOT FIT: {1}", some(misfits, "; "));
   }
 
+  void add_jumps() {
+    std::vector<std::string> texts;
+    texts.reserve(area_.jumps.size());
+    for (const auto& [center, from_mw, to_mw] : area_.jumps) {
+      texts.push_back(fmt::format("{} from {:.0f} to {:.0f} MW", membership_.name_of(center), from_mw, to_mw));
+    }
+    add(Kind::jump, texts.size(),
+        "NET EXPORT HAS JUMPED since the solution before: {1}. Unless something has tripped, some readings are wrong, "
+        "and so are the flows here",
+        some(texts, ", "));
+  }
+
   void add_unlisted() {
     add(Kind::unlisted, report_.unlisted_violations,
         "VIOLATIONS AFTER OUTAGES ARE NOT LISTED, ONLY THE BASE CASE'S: there are {}. Check the units of the ratings "
@@ -272,6 +284,7 @@ std::vector<Caution> cautions_of(const node::Solution& solution, const node::Are
   if (outage) {
     account.add_outage(*outage);
   } else {
+    account.add_jumps();
     account.add_unlisted();
     account.add_verdicts();
     account.add_settled_stage();

@@ -26,6 +26,7 @@ struct Caution {
     split,
     island_here,
     differs,
+    jump,
     partial,
     collapse,
     shortfall,
@@ -36,12 +37,25 @@ struct Caution {
     settled_loss,
     settled_violation,
   };
-  static constexpr std::array<std::string_view, raw(Kind::settled_violation) + 1> kind_names = {
-      "dark_here",    "unsolved_here",    "dark_island", "unsolved_island",
-      "unlisted",     "unbalanced",       "split",       "island_here",
-      "differs",      "partial",          "collapse",    "shortfall",
-      "undetermined", "unstudied",        "unconnected", "settled_no_solution",
-      "settled_loss", "settled_violation"};
+  static constexpr std::array<std::string_view, raw(Kind::settled_violation) + 1> kind_names = {"dark_here",
+                                                                                                "unsolved_here",
+                                                                                                "dark_island",
+                                                                                                "unsolved_island",
+                                                                                                "unlisted",
+                                                                                                "unbalanced",
+                                                                                                "split",
+                                                                                                "island_here",
+                                                                                                "differs",
+                                                                                                "jump",
+                                                                                                "partial",
+                                                                                                "collapse",
+                                                                                                "shortfall",
+                                                                                                "undetermined",
+                                                                                                "unstudied",
+                                                                                                "unconnected",
+                                                                                                "settled_no_solution",
+                                                                                                "settled_loss",
+                                                                                                "settled_violation"};
 
   Kind kind{};
   std::size_t count = 0;  ///< Of the buses, islands, outages or whatever it is about.

@@ -96,15 +96,48 @@ void Archive::solution(const ledger::Entry& entry, Answered<std::shared_ptr<cons
   solutions_.get(SnapshotId{record.snapshot()}, load, std::move(done));
 }
 
-void Archive::load_part(const SharedSolution& solution, const Answered<SharedPart>& done) {
+bool Archive::is_newest(const Solution& solution) const {
+  const std::optional<ledger::Entry> newest = context_.ledger.latest_published();
+  return newest && newest->chain == solution.digest;
+}
+
+// A solution stays readable without the one before it.
+void Archive::find_jumps(const SharedSolution& solution, const std::function<void(std::vector<Jump>)>& done) {
+  const auto compare = [this, solution, done](const TieFlows& before) {
+    std::vector<Jump> jumps = jumps_in_interchange(before, solution->assessment.ties(), context_.self.center);
+    if (is_newest(*solution)) {
+      last_ties_ = {SnapshotId{solution->record.snapshot()}, solution->assessment.ties()};
+    }
+    done(std::move(jumps));
+  };
+  const auto load = [this, compare](const Answer<std::vector<ListedSolution>>& answer) {
+    const auto* listed = std::get_if<std::vector<ListedSolution>>(&answer);
+    if (listed == nullptr || listed->empty()) {
+      compare({});
+    } else if (listed->front().snapshot == last_ties_.first) {
+      compare(last_ties_.second);
+    } else {
+      this->solution(context_.ledger.outcome(listed->front().snapshot).value(), [compare](const auto& read) {
+        const auto* before = std::get_if<SharedSolution>(&read);
+        compare(before != nullptr ? (*before)->assessment.ties() : TieFlows());
+      });
+    }
+  };
+  list_solutions(context_, oldest_times_, context_.ledger.position(),
+                 {.before = SnapshotId{solution->record.snapshot()}}, load);
+}
+
+void Archive::load_part(const SharedSolution& solution, std::vector<Jump> jumps, const Answered<SharedPart>& done) {
   const peer::Published& record = solution->record;
   const auto own = std::ranges::find(record.areas(), raw(context_.self.center), &peer::SealedArea::center);
   check(own != record.areas().end(), "a solution that was read has this center in it");
   const Subject what{SnapshotId{record.snapshot()},
                      fmt::format("this center's part of solution {}", record.snapshot())};
-  fetch(own->seal(), what, then<Blob>(done, [this, solution, area = *own, what, done](const Blob& seal) {
+  fetch(own->seal(), what,
+        then<Blob>(done, [this, solution, jumps = std::move(jumps), area = *own, what, done](const Blob& seal) {
           auto part = std::make_shared<Part>();
           part->solution = solution;
+          part->jumps = jumps;
           const std::optional<Digest> model = Digest::from_bytes(area.model());
           if (!model || !part->seal.ParseFromString(*seal.content)) {
             done(Refusal{Obstacle::broken, fmt::format("the seal of {} is malformed", what.text)});
@@ -176,12 +209,17 @@ void Archive::area(const std::shared_ptr<const Solution>& solution, std::optiona
       report_outage(part, *place, done);
       return;
     }
-    auto rebuild = [part] { return read_base_case({part->solver, {part, &part->readings}, part->results}); };
+    auto rebuild = [part] {
+      AreaRead read = read_base_case({part->solver, {part, &part->readings}, part->results});
+      read.jumps = part->jumps;
+      return read;
+    };
     compute_answer(context_.runtime, Urgency::read, std::move(rebuild), done);
   };
-  parts_.get(
-      snapshot, [&](const Answered<SharedPart>& loaded) { load_part(solution, loaded); },
-      then<SharedPart>(done, std::move(report)));
+  const auto load = [&](const Answered<SharedPart>& loaded) {
+    find_jumps(solution, [=, this](std::vector<Jump> jumps) { load_part(solution, std::move(jumps), loaded); });
+  };
+  parts_.get(snapshot, load, then<SharedPart>(done, std::move(report)));
 }
 
 }  // namespace tieline::node

@@ -6,6 +6,7 @@
 #include "node/service/answers.hpp"
 #include "node/service/area_read.hpp"
 #include "node/service/client_service.hpp"
+#include "node/service/solution_list.hpp"
 #include "proto/stored.pb.h"
 #include "solver/results/results.hpp"
 
@@ -36,6 +37,7 @@ class Archive {
     google::protobuf::Arena arena;
     center::AreaResults& results = *google::protobuf::Arena::CreateMessage<center::AreaResults>(&arena);
     center::Seal seal;
+    std::vector<Jump> jumps;
   };
   using SharedPart = std::shared_ptr<const Part>;
   using SharedStates = std::shared_ptr<const solver::StateIndex>;
@@ -49,7 +51,9 @@ class Archive {
   void fetch(const std::string& digest, Subject what, Answered<Blob> done);
   /// Empty for an assessment that has none.
   void fetch_roster(const Blob& assessment, const Subject& what, const Answered<Blob>& done);
-  void load_part(const SharedSolution& solution, const Answered<SharedPart>& done);
+  [[nodiscard]] bool is_newest(const Solution& solution) const;
+  void find_jumps(const SharedSolution& solution, const std::function<void(std::vector<Jump>)>& done);
+  void load_part(const SharedSolution& solution, std::vector<Jump> jumps, const Answered<SharedPart>& done);
   void load_results(const peer::SealedArea& area, const Subject& what, std::shared_ptr<Part> part,
                     const Answered<SharedPart>& done);
   void report_outage(const SharedPart& part, OutagePlace place, const Answered<AreaRead>& done);
@@ -59,6 +63,8 @@ class Archive {
   AnswerCache<SnapshotId, Part> parts_;
   AnswerCache<SnapshotId, solver::StateIndex> states_;
   std::optional<Blob> last_roster_;
+  OldestTimes oldest_times_;
+  std::pair<SnapshotId, TieFlows> last_ties_;  ///< So that the next solution's reader need not unpack this one again.
 };
 
 }  // namespace tieline::node

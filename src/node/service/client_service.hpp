@@ -17,6 +17,7 @@
 #include "grid/diagnosis/departures.hpp"
 #include "grid/model/revision.hpp"
 #include "ledger/ledger.hpp"
+#include "node/service/interchange.hpp"
 #include "round/model_cache.hpp"
 #include "round/round.hpp"
 #include "solver/results/report.hpp"
@@ -171,6 +172,7 @@ struct AreaRead {
   std::shared_ptr<const solver::AreaReport> report;
   std::shared_ptr<const grid::Snapshot> readings;
   std::optional<double> share;  ///< Of the outage, in the last state that held before a collapse.
+  std::vector<Jump> jumps;      ///< Of a solution's base case, if the solution before it can be read.
 };
 
 /// Why a replica does not serve.
