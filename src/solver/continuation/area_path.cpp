@@ -3,6 +3,7 @@
 #include <cmath>
 #include <cstring>
 #include <numeric>
+#include <ranges>
 
 #include "base/digest.hpp"
 #include "base/malformed.hpp"
@@ -160,6 +161,17 @@ void switch_by_rank(Interior& area, const peer::CurveStep& step, std::vector<Bre
   answer.set_limits_id(limits_id_of(area.state()));
 }
 
+int trend_of(const Linearisation& point) {
+  const Interior& area = point.at.area.value();
+  const auto rise_at = [&](Node bus) { return area.state().vm[bus] - area.problem().start.vm[bus]; };
+  const auto buses = std::views::iota(0, area.network().bus_count());
+  if (buses.empty() || rise_at(std::ranges::min(buses, {}, rise_at)) > -continuation::giving_way_distance) {
+    return 0;
+  }
+  const double speed = point.tangent.nodes[std::ranges::min(buses, {}, rise_at)].q;
+  return speed > 0 ? 1 : (point.top_speed() > continuation::steep_tangent ? -2 : -1);
+}
+
 /// A large island's X-nodes are rounded, and many ties together would keep their bus from ever being in balance.
 std::vector<Pair> step_for_rounding(const Linearisation& from, const peer::Move& move) {
   std::vector<double> rest = from.boundary_step(move.curve().length());
@@ -181,6 +193,7 @@ void step_along_curve(Interior& area, const peer::Move& move, Answer& answer) {
   const auto line = std::make_shared<const GivenBoundary>(std::move(from), to);
   const auto point = std::make_shared<const Linearisation>(Position{area, area.boundary(), 0, line});
   if (step.has_switching_rank()) {
+    answer.set_trend(move.wants_updates() || !is_outage(area) ? 0 : trend_of(*point));
     switch_by_rank(area, step, breaches_after({point, step.length()}), answer);
     return;
   }
@@ -190,7 +203,7 @@ void step_along_curve(Interior& area, const peer::Move& move, Answer& answer) {
     return;
   }
   std::vector<Mode> modes = area.state().modes;
-  double allowed = switch_at_limits({point, step.length()}, modes);
+  double allowed = switch_at_limits({point, step.length()}, modes, step.slight_pu());
   const double reach = longest > continuation::lockstep_step ? longest : step.reach();
   if (step.length() * point->top_speed() > 2 * reach) {
     allowed = std::min(allowed, reach / point->top_speed());
@@ -369,10 +382,10 @@ void describe_state(const Interior& area, Answer& answer) {
       highest_pu = std::max(highest_pu, state.vm[node]);
     }
   }
-  if (!area.problem().stated_modes.empty()) {
+  answer.set_has_switched(state.modes != (is_outage(area) ? area.problem().start.modes : area.problem().stated_modes));
+  if (!is_outage(area)) {
     const std::ptrdiff_t holding = std::ranges::count(state.modes, Mode::holding);
     answer.set_holding_plants(std::min<std::ptrdiff_t>(holding, relaxation::few_plants + 1));
-    answer.set_has_switched(state.modes != area.problem().stated_modes);
     answer.set_has_opposed_plants(area.problem().has_opposed_plants);
   }
   answer.set_implausible(

@@ -6,6 +6,7 @@
 #include <list>
 
 #include "solver/continuation/area_path.hpp"
+#include "solver/continuation/stride.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -63,37 +64,67 @@ Task<bool> divide_span(Coordinator& coordinator, CheckedPoint from, std::list<St
   co_return true;
 }
 
-/// Drops a stage that cannot be halved, and all after it.
+bool is_rough(const CheckedPoint& state) {
+  return state->length_of(0) > continuation::exact_state_pu;
+}
+
+/// The states that cut a failed stage, and last its own end. A rough end may be what has failed, so in a large island
+/// it is corrected meanwhile.
+Task<std::vector<CheckedPoint>> cut(Coordinator& coordinator, CheckedPoint from, const Stage& stage,
+                                    const StateFinder& find) {
+  CheckedPoint to = stage.to;
+  const Job<std::vector<CheckedPoint>> correct = [&](Coordinator& each) -> Task<std::vector<CheckedPoint>> {
+    if (each.parties()->is_large() && is_rough(to)) {
+      const CheckedPoint exact = co_await confirm(each, to.point, to->sign, to->at.parameter, Role::exact);
+      to = exact && exact->sign == to->sign && exact->at.parameter == to->at.parameter ? exact : to;
+    }
+    co_return std::vector<CheckedPoint>();
+  };
+  std::vector<Job<std::vector<CheckedPoint>>> jobs{
+      [&](Coordinator& each) { return find(each, from, stage.to, stage.halvings > 0); }, correct};
+  std::vector<std::vector<CheckedPoint>> found = co_await in_parallel(coordinator, std::move(jobs));
+  std::erase_if(found[0], std::logical_not{});
+  found[0].push_back(std::move(to));
+  co_return std::move(found[0]);
+}
+
+/// Drops a stage that cannot be halved, and all after it. False if it does.
 Task<bool> halve_failures(Coordinator& coordinator, CheckedPoint from, std::list<Stage>& stages,
                           const StateFinder& find, int most_halvings) {
   std::vector<Job<std::vector<CheckedPoint>>> jobs;
   std::vector<std::list<Stage>::iterator> halved;
+  auto dropped = stages.end();
   for (auto stage = stages.begin(); stage != stages.end() && std::ssize(jobs) < most_halved_at_a_time; ++stage) {
     if (stage->is_linked == false) {
       if (stage->halvings >= most_halvings) {
-        stages.erase(stage, stages.end());
+        dropped = stage;
         break;
       }
-      jobs.emplace_back(
-          [&find, from, stage](Coordinator& each) { return find(each, from, stage->to, stage->halvings > 0); });
+      jobs.emplace_back([&find, from, stage](Coordinator& each) { return cut(each, from, *stage, find); });
       halved.push_back(stage);
     }
     from = stage->to;
   }
-  std::vector<std::vector<CheckedPoint>> found = co_await in_parallel(coordinator, std::move(jobs));
+  const std::vector<std::vector<CheckedPoint>> found = co_await in_parallel(coordinator, std::move(jobs));
   for (std::size_t index = 0; index < found.size(); ++index) {
-    std::erase_if(found[index], std::logical_not{});
-    if (found[index].empty()) {
-      stages.erase(halved[index], stages.end());
+    const auto stage = halved[index];
+    if (found[index].size() < 2) {
+      dropped = stage;
       break;
     }
-    halved[index]->is_linked.reset();
-    halved[index]->halvings += static_cast<int>(std::bit_width(found[index].size()));
-    for (const CheckedPoint& state : found[index]) {
-      stages.insert(halved[index], Stage{state, halved[index]->halvings});
+    stage->is_linked.reset();
+    stage->halvings += static_cast<int>(std::bit_width(found[index].size() - 1));
+    for (const CheckedPoint& state : std::span(found[index]).first(found[index].size() - 1)) {
+      stages.insert(stage, Stage{state, stage->halvings});
+    }
+    if (std::exchange(stage->to, found[index].back()).point != found[index].back().point &&
+        std::next(stage) != stages.end()) {
+      std::next(stage)->is_linked.reset();
     }
   }
-  co_return true;
+  const bool keeps_all = dropped == stages.end();
+  stages.erase(dropped, stages.end());
+  co_return keeps_all;
 }
 
 }  // namespace
@@ -120,6 +151,7 @@ Task<bool> Chain::extend(Coordinator& coordinator, std::vector<CheckedPoint> sta
   for (const CheckedPoint& state : states) {
     stages.push_back({.to = state, .shortcut = std::exchange(shortcut, {})});
   }
+  bool has_all = true;
   while (!stages.empty()) {
     co_await test_links(coordinator, end(), stages);
     for (; !stages.empty() && stages.front().is_linked == true; stages.pop_front()) {
@@ -128,14 +160,15 @@ Task<bool> Chain::extend(Coordinator& coordinator, std::vector<CheckedPoint> sta
     if (!stages.empty() && stages.front().shortcut.span) {
       co_await divide_span(coordinator, end(), stages);
     }
-    co_await halve_failures(coordinator, end(), stages, find, most_halvings);
+    const bool keeps_all = co_await halve_failures(coordinator, end(), stages, find, most_halvings);
+    has_all = has_all && keeps_all;
   }
-  co_return states.empty() || end().point == states.back().point;
+  co_return has_all;
 }
 
 bool Chain::cut_rough() {
   const std::size_t count = states_.size();
-  while (states_.size() > 1 && (end().has_spared() || end()->length_of(0) > continuation::exact_state_pu)) {
+  while (states_.size() > 1 && (end().has_spared() || is_rough(end()))) {
     states_.pop_back();
   }
   return states_.size() < count;

@@ -426,6 +426,7 @@ Task<CheckedPoint> Coordinator::step_along_curve(const CurvePoint& from, const C
   peer::CurveStep& curve = *move.mutable_curve();
   curve.set_length(std::min(step.length, rest));
   curve.set_marks(step.marks);
+  curve.set_slight_pu(static_cast<float>(std::exp2(std::floor(std::log2(step.slight_pu)))));
   curve.set_reach(static_cast<float>(step.reach));
   Position position = from->at;
   for (std::size_t row = 0; row < position.boundary.size(); ++row) {
@@ -493,7 +494,8 @@ Task<std::optional<std::vector<peer::LinkAnswer>>> Coordinator::ask_about_link(
   ++exchanges_;
   EquivalentList asked = to.others();
   for (std::size_t party = 0; party < asked.size(); ++party) {
-    if (is_spared_the_link(parties_->others[party], *from.others()[party], *asked[party], questions[party])) {
+    if (!takes_care_ &&
+        is_spared_the_link(parties_->others[party], *from.others()[party], *asked[party], questions[party])) {
       asked[party] = nullptr;
     }
   }
@@ -614,10 +616,16 @@ std::shared_ptr<Equivalent> Coordinator::about_to_answer(const Parties::Party& p
                                                          const Position& position, const Request& request) const {
   auto area = std::make_shared<Equivalent>(before);
   std::optional<peer::Move> move = request.move;
-  // A step along the curve sets out from where the area stands, so one that was spared follows its own curve instead.
-  if (std::exchange(area->is_spared, false) && (!move || move->has_curve())) {
+  // A step along the curve or a switch sets out from where the area stands, so one that was spared follows its own
+  // curve instead.
+  const auto only_switches = [](const peer::NewtonStep& step) {
+    return step.length() == 0 && !step.flattens() && !step.raises() && !step.droops() && !step.releases();
+  };
+  if (std::exchange(area->is_spared, false) &&
+      (!move || move->has_curve() || (move->has_newton() && only_switches(move->newton())))) {
     move = move.value_or(plain_move());
     move->clear_curve();
+    move->clear_newton();
   }
   if (move) {
     area->path = extended(*area, party, placed(std::move(*move), position.boundary, party.x_nodes));

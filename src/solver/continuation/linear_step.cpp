@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "solver/algebra/vectors.hpp"
+#include "solver/area/near_nose.hpp"
 #include "solver/continuation/constants.hpp"
 
 namespace tieline::solver {
@@ -175,7 +176,7 @@ bool obeys_limits_once_corrected(const Linearisation& point) {
   return breaches_after({CurvePoint(CurvePoint(), &point)}).empty();
 }
 
-double switch_at_limits(const LinearStep& step, std::vector<Mode>& modes) {
+double switch_at_limits(const LinearStep& step, std::vector<Mode>& modes, double slight_pu) {
   constexpr double rounding = 1e-7;  // With which a step comes back that was cut to fit.
   constexpr double endless = std::numeric_limits<double>::infinity();
   const Interior& area = step.point->at.area.value();
@@ -194,8 +195,11 @@ double switch_at_limits(const LinearStep& step, std::vector<Mode>& modes) {
                                          wanted == Mode::at_q_max ? -endless : plant.q_min,
                                          wanted == Mode::at_q_min ? endless : plant.q_max)
                                      .size;
+    const double impedance_pu = std::max(hidden_impedance_pu, area.packed().impedance.at(bus));
     // A breach that is shrinking comes from a switch that was a little early, and the step will mend it.
-    if (growth > 0) {
+    if (growth > 0 && size * (modes[bus] == Mode::holding ? impedance_pu : 1) < slight_pu) {
+      switches.push_back({bus, wanted, step.parameter});
+    } else if (growth > 0) {
       switches.push_back({bus, wanted, std::max(-1.0, step.parameter - (size - set_point_tolerance_pu) / growth)});
       first = std::min(first, switches.back().parameter);
     }
@@ -207,7 +211,7 @@ double switch_at_limits(const LinearStep& step, std::vector<Mode>& modes) {
     }
   }
   if (const std::optional<double> bend = first_bend(area, end.slack);
-      bend && (end.slack - earlier.slack) * (end.slack - *bend) > 0) {
+      slight_pu == 0 && bend && (end.slack - earlier.slack) * (end.slack - *bend) > 0) {
     first = std::min(first, std::max(-1.0, step.parameter - (end.slack - *bend) / (end.slack - earlier.slack)));
   }
   return first < step.parameter - rounding ? first : step.parameter;

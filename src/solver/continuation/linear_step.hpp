@@ -38,8 +38,9 @@ std::vector<Breach> breaches_after(const LinearStep& step);
 bool obeys_limits_once_corrected(const Linearisation& point);
 
 /// Switches in `modes` the plants that the step takes past a limit, and gives the parameter's step to the first of
-/// those. That is the step's own if there is none before its end, and no less than -1.
-double switch_at_limits(const LinearStep& step, std::vector<Mode>& modes);
+/// those. That is the step's own if there is none before its end, and no less than -1. A plant that is passed by so
+/// little that no voltage is off by `slight_pu` counts as reached at the end.
+double switch_at_limits(const LinearStep& step, std::vector<Mode>& modes, double slight_pu = 0);
 
 /// Onward as far as the first limit, where that plant alone switches. Nothing if that is far away.
 std::optional<Position> at_first_limit(const CurvePoint& from, const StepBounds& bounds);

@@ -14,6 +14,9 @@ namespace {
 
 using Answer = peer::PathAnswer;
 
+/// Of a step's length. Its end is then still well within the bend that is allowed.
+constexpr double slight_part = continuation::lockstep_bend;
+
 class Lockstep {
  public:
   Lockstep(Coordinator& coordinator, const CheckedPoint& start, Tolerance tolerance, double until)
@@ -88,6 +91,9 @@ class Lockstep {
     CurveStep step = step_onward(*here().point, sign_, scale_ * longest_step(), scale_ * longest_share_);
     step.until = step.share > 0 ? until_ : -std::numeric_limits<double>::infinity();
     step.marks = !passes_noses_;
+    if (coordinator_.parties()->is_large() && !coordinator_.takes_care()) {
+      step.slight_pu = slight_part * std::abs(step.share) * here()->top_speed();
+    }
     step.length = std::exchange(must_correct_, false) ? 0 : step.length;
     corrections_ = step.length == 0 ? corrections_ + 1 : 0;
     const double whole = step.length;

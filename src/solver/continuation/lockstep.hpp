@@ -2,7 +2,7 @@
 
 // Follows the curve of the whole island as a central solver would, from one reactive limit to the next. All areas take
 // each step together, so where the borders run plays no part, and no step passes a limit. That takes two exchanges for
-// each limit.
+// each limit. So among thousands of plants, a step stops only at those that make a difference to it.
 
 #include "solver/continuation/coordinator.hpp"
 
@@ -14,7 +14,9 @@ struct CurveEnd {
   CheckedPoint beyond;       ///< Just past the turn.
   bool is_at_limit = false;  ///< A plant or a unit reaches a limit just there.
   bool has_no_voltage_left = false;  ///< The curve ends with no turn, as a bus with no load does at no voltage at all.
-  bool may_come_forward = false;     ///< It seems to, where a plant switches just past the turn.
+  bool is_plain_elsewhere =
+      false;                      ///< Another area's voltages fall steeply toward the turn, and go on falling past it.
+  bool may_come_forward = false;  ///< It seems to, where a plant switches just past the turn.
 
   [[nodiscard]] bool has_turn() const { return beyond || has_no_voltage_left; }
   [[nodiscard]] const CheckedPoint& furthest() const { return is_at_limit ? beyond : last; }

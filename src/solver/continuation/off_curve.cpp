@@ -160,15 +160,14 @@ class SearchOffCurve {
         is_astray || is_tangled_ || is_flat() || may_be_narrow() || has_overwhelmed_group(*start_.point);
     const bool runs_upward = is_collapse_ && is_rising(*end_.last.point);
     is_wide_ = parties.is_small() || (is_in_doubt && parties.has_few_plants());
-    const std::array<std::pair<bool, Job<Candidate>>, 8> all{{
+    const std::array<std::pair<bool, Job<Candidate>>, 7> all{{
         {has_ended && (is_in_doubt || is_wide_), [this](Coordinator& each) { return pass_switchbacks(each); }},
         {is_wide_, [this](Coordinator& each) { return try_limit_states(each); }},
         {(is_wide_ || may_be_narrow()) && end_.beyond, [this](Coordinator& each) { return go_round(each); }},
         {is_astray || runs_upward || (has_ended && (is_in_doubt || is_wide_)),
          [this](Coordinator& each) { return solve_from_start(each, relax); }},
-        {is_astray || (is_tangled_ && !is_wide_),
+        {(is_astray || is_tangled_) && !is_wide_,
          [this](Coordinator& each) { return solve_from_start(each, solve_by_textbook); }},
-        {is_wide_, [this](Coordinator& each) { return try_flat_start(each); }},
         {!is_short_ || !parties.is_large(),
          [this, is_plain = !is_in_doubt && !is_wide_](Coordinator& each) {
            return is_plain ? solve_beyond_plain_nose(each) : solve_alone_first(each, solve_from_flat);
@@ -191,14 +190,17 @@ class SearchOffCurve {
   }
 
   [[nodiscard]] const CheckedPoint& last_whole() const { return is_alone(end_.last) ? last_state_ : end_.last; }
-  [[nodiscard]] bool is_flat() const { return is_collapse_ && end_.last->top_speed() < continuation::steep_tangent; }
+  [[nodiscard]] bool is_flat() const {
+    return is_collapse_ && !end_.is_plain_elsewhere && end_.last->top_speed() < continuation::steep_tangent;
+  }
 
   /// The curve may come forward again soon after its turn: it has been seen to, a limit sends the voltages back
   /// the way that they came, as at the bottom of a dip, or the whole curve is no longer than a switchback.
   [[nodiscard]] bool may_be_narrow() const {
     const bool is_faint = start_->top_speed() < continuation::steep_tangent &&
                           distance_between(start_->at, last_whole()->at) < continuation::longest_switchback;
-    return end_.beyond && (end_.may_come_forward || !turns_back(*end_.last.point, *end_.beyond.point) || is_faint);
+    return end_.beyond && (end_.may_come_forward || (!end_.is_plain_elsewhere &&
+                                                     (!turns_back(*end_.last.point, *end_.beyond.point) || is_faint)));
   }
 
   [[nodiscard]] bool is_at_root() const { return end_.last->at.parameter == 1 && !end_.has_turn(); }
@@ -338,14 +340,6 @@ class SearchOffCurve {
       search.starts.insert(search.starts.begin(), end_.last);
     }
     co_return co_await switch_between_solves(coordinator, search);
-  }
-
-  /// It has the extent of one attempt of the search beside it.
-  Task<Candidate> try_flat_start(Coordinator& coordinator) const {
-    coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
-    const auto [buses, bytes] = continuation::search_extent;
-    coordinator.limit_search({buses / 2 / continuation::switching_attempts, bytes / continuation::switching_attempts});
-    return solve_from_flat(coordinator, start_, outage_tolerance);
   }
 
   /// Where a large network has hardly felt the whole curve, the owner searches alone, and has only a root checked.

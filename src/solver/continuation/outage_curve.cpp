@@ -23,6 +23,7 @@ constexpr int halvings_in_lockstep = 10;
 /// Where lockstep is dear, it takes over once a failure lies within this share, and goes twice as far.
 constexpr double short_share = 0.03;
 constexpr int most_setbacks = 8;
+constexpr int most_replannings = 2;
 constexpr int sections_before_a_failure = 4;
 /// So many plans may follow each other before their links are tested, which then share their exchanges.
 constexpr int most_legs = 6;
@@ -96,12 +97,30 @@ Task<std::vector<CheckedPoint>> reach_between(Coordinator& coordinator, CheckedP
       return confirm(each, points[index], to->sign, latest, Role::waypoint);
     });
   }
-  co_return co_await in_parallel(coordinator, std::move(jobs));
+  std::vector<CheckedPoint> states = co_await in_parallel(coordinator, std::move(jobs));
+  // One that ends past a turn shows that the way passes it.
+  if (coordinator.parties()->is_large() &&
+      std::ranges::any_of(states, [&](const CheckedPoint& each) { return each && each->sign != to->sign; })) {
+    states.clear();
+  }
+  co_return states;
 }
 
-/// Runs the jobs side by side, and gives their states up to the first that has none.
+/// Runs the jobs side by side, and gives their states up to the first that has none. The later ones are not awaited.
 Task<std::vector<CheckedPoint>> states_of(Coordinator& coordinator, std::vector<Job<CheckedPoint>> jobs) {
-  std::vector<CheckedPoint> states = co_await in_parallel(coordinator, std::move(jobs));
+  std::vector<std::optional<CheckedPoint>> ended(jobs.size());
+  std::vector<Job<CheckedPoint>> noting;
+  for (std::size_t index = 0; index < jobs.size(); ++index) {
+    noting.emplace_back([&, index](Coordinator& each) -> Task<CheckedPoint> {
+      CheckedPoint state = co_await jobs[index](each);
+      co_return ended[index].emplace(std::move(state));
+    });
+  }
+  const std::function<bool(const CheckedPoint&)> has_gap = [&](const CheckedPoint& /*state*/) {
+    const auto first = std::ranges::find_if_not(ended, [](const auto& each) { return each && *each; });
+    return first != ended.end() && first->has_value();
+  };
+  std::vector<CheckedPoint> states = co_await in_parallel(coordinator, std::move(noting), has_gap);
   states.erase(std::ranges::find_if(states, std::logical_not{}), states.end());
   co_return states;
 }
@@ -317,7 +336,7 @@ class OutageCurve {
                                    co_return true;
                                  }};
     const std::vector<bool> passed = co_await in_parallel(coordinator_, std::move(tests));
-    if (!passed.front() && starts_over_with_care()) {
+    if (!passed.front() && ++broken_plans_ > 1 && starts_over_with_care()) {
       co_return true;
     }
     if (!passed.front() || sequel.may_be_off_curve) {
@@ -329,6 +348,11 @@ class OutageCurve {
     } else if (!offer.is_borne_out) {
       end_ = {};
       note_failure(plan.waypoints[offer.points.size()]->at.parameter);
+      alone_from_ = *failure_;
+      // With the equivalents of the new end, the owner sees its own turn better.
+      if (plan.turn.has_turn() && !lockstep_is_cheap_ && !offer.states.empty() && setbacks_ <= most_replannings) {
+        failure_.reset();
+      }
     } else if (offer.quiet_turn.beyond && !sequel.is_sought) {
       alone_from_ = chain_.share() + short_share;
       failure_.reset();
@@ -462,6 +486,7 @@ class OutageCurve {
   std::optional<double> failure_;  ///< The share at which a plan has failed, unless lockstep has got further since.
   double alone_from_ = 0;  ///< Before this share, the other areas have not borne out what the owner found alone.
   int setbacks_ = 0;
+  int broken_plans_ = 0;
   int breaks_ = 0;
   double scale_ = 1;  ///< Of the steps in lockstep.
 };

@@ -45,13 +45,7 @@ bool is_firm(const Parties::Party& party, const Equivalent& area) {
   return length_of(party, difference(area.boundary, base)) < most_dip_at_x_node_pu;
 }
 
-}  // namespace
-
-bool may_be_spared(const Parties::Party& party, const Equivalent& area, std::span<const double> boundary) {
-  if (!is_firm(party, area)) {
-    return false;
-  }
-  const std::vector<double> step = difference(boundary, area.boundary);
+bool is_slight(const Parties::Party& party, const Equivalent& area, std::span<const double> step) {
   const Matrix& jacobian = area.part->jacobian;
   bool is_as_good = length_of(party, step) < spared_move_pu;
   for (int row = 1; is_as_good && row < jacobian.rows(); row += 2) {
@@ -59,6 +53,12 @@ bool may_be_spared(const Parties::Party& party, const Equivalent& area, std::spa
     is_as_good = std::abs(draw_pu) < spared_draw_pu;
   }
   return is_as_good;
+}
+
+}  // namespace
+
+bool may_be_spared(const Parties::Party& party, const Equivalent& area, std::span<const double> boundary) {
+  return is_firm(party, area) && is_slight(party, area, difference(boundary, area.boundary));
 }
 
 std::shared_ptr<const Equivalent> spared(const Parties::Party& party, std::shared_ptr<const Equivalent> area) {
@@ -77,13 +77,25 @@ std::shared_ptr<const Equivalent> spared(const Parties::Party& party, std::share
 
 bool is_spared_the_link(const Parties::Party& party, const Equivalent& from, const Equivalent& to,
                         const peer::LinkQuestion& question) {
-  const auto is_slight_if_any = [&](const peer::Rounded& step) {
-    return step.size() == 0 || length_of(party, restore(step, from.boundary.size())) < spared_move_pu;
+  if (!is_firm(party, from) || !is_firm(party, to) ||
+      (from.path != to.path && (from.answer.has_switched() || to.answer.has_switched()))) {
+    return false;
+  }
+  const std::vector<double> way = difference(to.boundary, from.boundary);
+  const double squares = std::transform_reduce(way.begin(), way.end() - 2, way.begin(), 0.0);
+  // `sense` is that in which it should run along the way, or 0 for a miss.
+  const auto keeps_to_way = [&](const peer::Rounded& told, double sense) {
+    if (told.size() == 0) {
+      return true;
+    }
+    std::vector<double> step = restore(told, way.size());
+    const double along = std::transform_reduce(way.begin(), way.end() - 2, step.begin(), 0.0);
+    const double part = squares > 0 ? sense * std::clamp(sense * along / squares, 0.0, 1.0) : 0;
+    std::ranges::transform(step, way, step.begin(), [part](double one, double other) { return one - part * other; });
+    return from.path == to.path ? length_of(party, step) < spared_move_pu : is_slight(party, to, step);
   };
-  return from.path == to.path && is_firm(party, to) &&
-         std::ranges::all_of(question.ends(), [&](const peer::LinkEnd& end) {
-           return is_slight_if_any(end.miss()) && is_slight_if_any(end.step());
-         });
+  return keeps_to_way(question.ends(0).miss(), 0) && keeps_to_way(question.ends(1).miss(), 0) &&
+         keeps_to_way(question.ends(0).step(), 1) && keeps_to_way(question.ends(1).step(), -1);
 }
 
 peer::LinkAnswer link_of_one_state(const Parties::Party& party) {

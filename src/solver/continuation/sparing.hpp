@@ -15,7 +15,8 @@ bool may_be_spared(const Parties::Party& party, const Equivalent& area, std::spa
 /// What is known of it at such a point.
 std::shared_ptr<const Equivalent> spared(const Parties::Party& party, std::shared_ptr<const Equivalent> area);
 
-/// One state stands for the area at both ends of a link, and the question's steps would not move it either.
+/// One state stands for the area at both ends of a link, or no plant of it has switched at either. And the question's
+/// steps keep to the straight way between the two, so that none would on the way.
 bool is_spared_the_link(const Parties::Party& party, const Equivalent& from, const Equivalent& to,
                         const peer::LinkQuestion& question);
 

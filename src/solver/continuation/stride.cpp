@@ -76,7 +76,7 @@ double aimed_error_pu(Role role, bool takes_care) {
   if (role == Role::side_of_turn) {
     return std::numeric_limits<double>::infinity();
   }
-  if (takes_care) {
+  if (takes_care || role == Role::exact) {
     return continuation::exact_state_pu;
   }
   return role == Role::last_state ? aimed_last_state_pu : aimed_waypoint_pu;
@@ -92,13 +92,24 @@ class Corrections {
   CurvePoint after(const CurvePoint& here, Coordinator& coordinator) {
     idle_ = here->distance < nearest_ / 2 ? 0 : idle_ + 1;
     nearest_ = std::min(nearest_, here->distance);
-    if (++checks_ == most_checks || idle_ == most_idle_checks) {
+    const auto any_area = [&](const auto& says) {
+      return std::ranges::any_of(equivalents_at(here->at).areas(),
+                                 [&](const auto& area) { return std::invoke(says, area->answer); });
+    };
+    const bool has_folded = any_area(&peer::PathAnswer::has_nose);
+    // A plant has stopped at its setpoint, so the way back is no leap, but the step that ends the leaps.
+    const bool has_stopped = coordinator.parties()->is_large() && reversals_ == 1 &&
+                             any_area(&peer::PathAnswer::wants_switching) && !std::exchange(has_stopped_, true);
+    idle_ = has_stopped ? 0 : idle_;
+    // Past another area's nose, the corrections only go back and forth over it.
+    if (++checks_ == most_checks || idle_ == most_idle_checks ||
+        (has_folded && checks_ > 1 && coordinator.parties()->is_large())) {
       return nullptr;
     }
     const double share_step = keeps_its_share(*here, bounds_.sign, role_)
                                   ? 0
                                   : std::min(here->nearest_step, bounds_.until - here->at.parameter);
-    const double back = before_ ? reversal_at(*before_, *here, share_step) : 0;
+    const double back = before_ && !has_stopped ? reversal_at(*before_, *here, share_step) : 0;
     before_ = here;
     reversals_ += back > 0.5 ? 1 : 0;
     if (reversals_ > 0 || checks_ > continuation::free_switching_exchanges) {
@@ -119,6 +130,7 @@ class Corrections {
   int checks_ = 0;
   int idle_ = 0;
   int reversals_ = 0;
+  bool has_stopped_ = false;
 };
 
 }  // namespace

@@ -12,6 +12,7 @@ namespace tieline::solver {
 enum class Role : std::uint8_t {
   planned,  ///< It need not be in balance until the other areas are to check it.
   waypoint,
+  exact,       ///< As a waypoint, with the plants at the limits of the curve.
   root,        ///< As a waypoint, but of no use once it has slid back along the curve.
   last_state,  ///< The areas conclude there, as they do at a root.
   side_of_turn

@@ -69,7 +69,7 @@ Task<bool> may_come_forward(Coordinator& coordinator, CurvePoint beyond, bool as
   co_return checked && checked->sign == bounds.sign;
 }
 
-/// Gives both sides anew, and sets `may_come_forward`.
+/// Gives both sides anew, and sets what they show of the turn.
 Task<std::vector<CheckedPoint>> renew_sides(Coordinator& coordinator, CurveEnd& turn) {
   // An area's weight in a nose goes with the square of its X-nodes' part in the tangent.
   constexpr double least_part = 0.2;
@@ -86,7 +86,12 @@ Task<std::vector<CheckedPoint>> renew_sides(Coordinator& coordinator, CurveEnd& 
   std::vector<Job<CheckedPoint>> jobs{[&](Coordinator& each) { return renewed(each, turn.last, giving_way); },
                                       [&](Coordinator& each) { return renewed(each, turn.beyond, giving_way); },
                                       look_further};
-  co_return co_await in_parallel(coordinator, std::move(jobs));
+  const std::vector<CheckedPoint> sides = co_await in_parallel(coordinator, std::move(jobs));
+  for (std::size_t party = 0; sides[0] && sides[1] && party < giving_way.size(); ++party) {
+    const auto trend_at = [party](const CheckedPoint& side) { return side.others()[party]->answer.trend(); };
+    turn.is_plain_elsewhere |= giving_way[party] && trend_at(sides[0]) == -2 && trend_at(sides[1]) > 0;
+  }
+  co_return sides;
 }
 
 bool keeps_its_signs(const CurveEnd& turn, std::span<const CheckedPoint> sides) {
