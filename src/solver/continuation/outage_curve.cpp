@@ -110,6 +110,7 @@ Task<std::vector<CheckedPoint>> reach_between(Coordinator& coordinator, CheckedP
 Task<std::vector<CheckedPoint>> states_of(Coordinator& coordinator, std::vector<Job<CheckedPoint>> jobs) {
   std::vector<std::optional<CheckedPoint>> ended(jobs.size());
   std::vector<Job<CheckedPoint>> noting;
+  noting.reserve(jobs.size());
   for (std::size_t index = 0; index < jobs.size(); ++index) {
     noting.emplace_back([&, index](Coordinator& each) -> Task<CheckedPoint> {
       CheckedPoint state = co_await jobs[index](each);

@@ -101,8 +101,9 @@ class Corrections {
     const bool has_stopped = coordinator.parties()->is_large() && reversals_ == 1 &&
                              any_area(&peer::PathAnswer::wants_switching) && !std::exchange(has_stopped_, true);
     idle_ = has_stopped ? 0 : idle_;
+    ++checks_;
     // Past another area's nose, the corrections only go back and forth over it.
-    if (++checks_ == most_checks || idle_ == most_idle_checks ||
+    if (checks_ == most_checks || idle_ == most_idle_checks ||
         (has_folded && checks_ > 1 && coordinator.parties()->is_large())) {
       return nullptr;
     }
