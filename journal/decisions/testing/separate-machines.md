@@ -90,3 +90,25 @@ Delegates, spans and the sparing of distant areas have never run across real dis
 | Do 900 replicas work, and do 29 members at 150 ms and 10 Mbit/s hold up `members-300`? | 15 s | 9 machines of 8 cores, and 291 of one |
 
 Each is asked briefly now, to choose what to work on, and again when that work is in.
+
+## The first pass after delegates, at `3f79856e`
+
+The method was as above, with a deadline of 60 s for the three large studies. Times are the ends of phases in seconds, for the median replica and, after a stroke, the last.
+
+| Study | Each snapshot, s | Base case | Equivalents | Outages | Decided | CPU-s | Busiest center | Idle |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| `stitched-62k` | 2.0 to 2.3, in eight | 0.6 | 0.8 | 1.7 / 2.1 | 2.3 | 17 | 2.8 | 93% |
+| `strained-62k` | 3.7, 3.7, 11.6, 4.9 | 2.5 | 2.6 | 5.3 / 11.4 | 11.6 | 63 | 14 | 95% |
+| `hundred` | 31.0 at first, 29.0, 25.4 | 12.9 | 15.8 / 23.3 | 26.3 | 28.8 | 1,490 | 29 | 90% |
+| `areas-70k` | 55 at first, 53 | 6.1 | 7.6 / 12.0 | 49 / 54 | 55 | 2,113 | 88 | 82% |
+| `members-300` | 34 at first, then refused after 70 | 4.0 / 9.1 | 12 / 59 | Not finished | 70 | 4,775 | 104 | 81% |
+
+The first two and `areas-70k` had a base case and one outage checked. The answers of `hundred` and `members-300` were not checked. The clients of the last two ran out of the time that I had allowed, so their times are the replicas' own.
+
+- **`hundred`** has only eight hard outages. Its base case brings 61 MB to the combiner. A full link looks like silence: each snapshot had 1,360 hedges, and a second combiner.
+- **`areas-70k`** was hurried by the deadline. I had expected links or round trips alone. But its busiest center needs 22 s of its four cores, so the work must fall as well.
+- **`members-300`** collapsed, although one machine with one replica each takes 10 s. Hubs do nothing at a distance, so all 900 replicas connected with each other, which took 78 s.
+  Messages took eight times the CPU of the solver. The combiner was a member with one core, and the ledger alone took 6 to 10 s.
+- **`strained-62k`** fell from 45 s. What is left is one outage of 118 exchanges, and a minor island whose base case takes 40 round trips.
+
+The pass took 153 core-hours.

@@ -167,4 +167,17 @@ replicas now only keep copies where a center shares a machine.
 - A collapse costs 167 ms, and a third of that is the other areas' answers.
 - In `members-120`, 1.2 s lie before the equivalents and after the outages, half of it with the one disk busy. That is a cost of sharing a machine.
 
-This commit was not timed on separate machines.
+[Separate machines](separate-machines.md#the-first-pass-after-delegates-at-3f79856e) timed nearly the same program.
+
+## Four more studies: `3f79856e`, one machine
+
+The method is the same. The first run of `fc607054` was disturbed again, by 131 s.
+
+| Study | Slowest in each run, s | `fc607054` | Ratio of the medians | CPU-s | `fc607054` | Idle |
+|---|---|---|--:|---|---|--:|
+| `europe-13k` | 3.8, 3.6, 3.1 | 4.7, 4.0, 4.0 | 0.89 | 34, 31, 29 | 43, 40, 40 | 72% |
+| `continent-250k` | 21.6, 18.3, 19.0 | 31.7, 26.2, 26.9 | 0.71 | 556, 465, 489 | 848, 721, 719 | 20% |
+| `stitched-62k`, all outages | 6.2, 5.9, 5.8 | 10.7, 8.7, 8.7 | 0.68 | 165, 163, 158 | 281, 229, 228 | 15% |
+| `members-300`, one replica | 10.2, 10.2, 10.3 | 45.8, 43.7, 40.4 | 0.23 | 231, 223, 233 | 992, 973, 807 | 30% |
+
+The two long lists gained less than `faults-65k`, which was the one that had been profiled.
