@@ -25,7 +25,7 @@ struct Swept {
     std::vector<double> boundary((2 * area.live_ties.size() + 1) * fewest_lanes);
     std::fill(boundary.end() - fewest_lanes, boundary.end(), 0.01 * normal(random));
     equations.x_nodes.fill(0);
-    kernels.place(area.tables, area.live_ties, boundary.data(), equations);
+    kernels.place(area.tables, area.live_ties, boundary.data(), {}, equations);
     equations.fineness[0] = fineness;
     float size = 1e-5F * std::pow(3.0F, static_cast<float>(seed % 8));
     float turn = 0.1F * normal(random);

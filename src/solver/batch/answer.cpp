@@ -235,6 +235,10 @@ class BatchAnswerer {
     std::vector<LaneCase> cases = cases_at(places);
     to_columns(columns_of(boundaries_, columns), cases, &LaneCase::boundary);
     const Matrix predictions = columns_of(predictions_, columns);
+    for (const peer::Corrections& assumed : question_.assumed()) {
+      cases.at(std::ranges::lower_bound(places, static_cast<int>(assumed.outage())) - places.begin()).keeps_group =
+          true;
+    }
     prove_from_anchors(places, cases);
     solve_in_lanes(area_, area_.held, grid_, by_disturbance(cases, predictions));
     propose(area_, grid_, question_, {places, cases, predictions}, answer_);

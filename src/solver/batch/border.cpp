@@ -48,7 +48,10 @@ void Border::start_held() {
   }
   place();
   for (int row = 0; row <= rows_; ++row) {
-    std::copy_n(boundary_[row], linear_.width, &linear_.steps(model_.position_of(row), row % 2, 0));
+    const double is_angle = row % 2 == 0 && row < rows_ ? 1 : 0;
+    std::transform(boundary_[row], boundary_[row + 1], turns_.begin(),
+                   &linear_.steps(model_.position_of(row), row % 2, 0),
+                   [is_angle](double change, double turn) { return change - is_angle * turn; });
   }
   for (int lane = 0; lane < count(); ++lane) {
     linear_.steps(model_.position_of(rows_), 1, lane) = static_cast<float>(past_zero_of(equations_.slacks[lane]));
@@ -56,6 +59,7 @@ void Border::start_held() {
 }
 
 void Border::start_joined() {
+  std::ranges::transform(cases_, turns_.begin(), &LaneCase::last_turn_rad);
   place();
   wanted_ = from_columns(rows_, linear_.width, cases_, &LaneCase::surroundings_side);
   PerLane<double> ignored{};
@@ -64,10 +68,7 @@ void Border::start_joined() {
 
 void Border::place() {
   boundary_ = from_columns(rows_ + 1, linear_.width, cases_, &LaneCase::boundary);
-  for (int row = 0; row < rows_; row += 2) {
-    std::transform(boundary_[row], boundary_[row] + count(), turns_.begin(), boundary_[row], std::minus{});
-  }
-  kernels_for(linear_.width).place(area_.tables, area_.live_ties, boundary_[0], equations_);
+  kernels_for(linear_.width).place(area_.tables, area_.live_ties, boundary_[0], turns_, equations_);
 }
 
 Matrix Border::flow_changes() const {

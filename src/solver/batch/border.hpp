@@ -46,8 +46,8 @@ class Border {
   std::span<LaneCase* const> cases_;
   EquationLanes& equations_;
   LinearLanes& linear_;
-  int rows_;                               ///< Without the slack's. The matrices have a column for each lane.
-  Matrix boundary_;                        ///< Less its turn.
+  int rows_;  ///< Without the slack's. The matrices have a column for each lane.
+  Matrix boundary_;
   Matrix wanted_;                          ///< For an owner: the surroundings' sides.
   std::vector<std::pair<int, int>> dead_;  ///< Each a row and a lane in which its X-node is dark.
   PerLane<double> turns_{};

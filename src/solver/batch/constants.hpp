@@ -143,6 +143,9 @@ inline constexpr int anderson_depth = 8;
 /// one that has gained less than `best_gain` and is still above the second.
 inline constexpr double slow_first_gap_pu = 0.02;
 inline constexpr double slow_gap_pu = 2e-3;
+/// So it does for a gap that is too wide to close, and has gained less than the second.
+inline constexpr double stalled_gap_pu = tie_tolerance_pu / 2;
+inline constexpr double stalled_gain = 1.5;
 /// It asks the areas that have this much of the gap.
 inline constexpr double asked_share_of_gap = 0.02;
 /// A proposal is no better than the tolerance of its solve, so below this the area's answer stands.

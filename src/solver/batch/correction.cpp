@@ -312,7 +312,7 @@ bool Correction::solve(Workspace& workspace) {
   workspace.outside.clear();
   workspace.outputs.resize(tables_.lowest.size());
   kernels_for(most_lanes)
-      .superpose(tables_, start_, responses_, weights_, tables_.switch_margin_pu, workspace.outputs.data(),
+      .superpose(tables_, start_, responses_, weights_, static_cast<float>(margin_pu_), workspace.outputs.data(),
                  workspace.outside);
   if (++rounds_ == batch::most_rounds || !switch_modes(workspace)) {
     return true;
@@ -381,7 +381,7 @@ bool Correction::switch_modes(const Workspace& workspace) {
     const auto [voltage, q] = voltage_and_q(change, input, workspace.outputs[change.plant]);
     return wish_of(change, voltage, q);
   };
-  double least = tables_.switch_margin_pu;
+  double least = margin_pu_;
   for (std::size_t index = 0; rounds_ > batch::joint_rounds && index < switches_.size(); ++index) {
     least = std::max(least, wish_at(index).size);
   }

@@ -71,6 +71,9 @@ class Correction {
   void ignore(int plant);
   /// For a case that has lost nothing: takes the modes with which another on the same model has ended.
   void set_switches(std::vector<Switch> switches);
+  /// A plant then switches once it is past this share of the usual margin.
+  void narrow_margin(double share) { margin_pu_ = share * tables_.switch_margin_pu; }
+  [[nodiscard]] double margin_pu() const { return margin_pu_; }
   /// The next step starts from the base solution.
   void return_to_base() { from_base_ = true; }
 
@@ -147,6 +150,7 @@ class Correction {
   const BaseSolution& base_;
   const LinearModel& model_;
   const Tables& tables_;
+  double margin_pu_ = tables_.switch_margin_pu;
   std::vector<Cut> cuts_;
   std::vector<Switch> switches_;
   std::vector<int> ever_switched_;

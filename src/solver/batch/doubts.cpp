@@ -146,7 +146,7 @@ bool Doubts::switches_near_contrary_lines(LaneCase& each) const {
     const double move_pu = std::abs(voltage - regulator.base_output) / regulator.stiffness;
     plants.push_back(change.plant);
     doubts.push_back(batch::least_capacitor_doubt + batch::capacitor_doubt_by_move * move_pu);
-    is_at_border = is_at_border || (regulator.is_at_border_capacitor && !each.only_steers);
+    is_at_border = is_at_border || regulator.is_at_border_capacitor;
   }
   const auto lean = [&](std::span<const double> doubts_of_plants) {
     return lean_on_contrary_lines(model_, each.correction.cuts(), plants, doubts_of_plants);

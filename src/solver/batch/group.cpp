@@ -33,6 +33,7 @@ class Group {
     for (int lane = 0; lane < count(); ++lane) {
       cases_[lane]->residual_pu.reset();
       cases_[lane]->needs_ladder = false;
+      cases_[lane]->correction.narrow_margin(std::min(1.0, 2 / unseen_weight()));
       moving_[lane] = 1;
     }
     best_.fill(std::numeric_limits<double>::infinity());
@@ -45,9 +46,8 @@ class Group {
     const bool from_base = cases_.front()->last_group == nullptr;
     // What a remembered curvature lacks shows in the first iteration.
     const bool is_warm = 2 * std::ranges::count_if(cases_, &Curvature::empty, &LaneCase::curvature) < count();
-    const int curvature_iterations = !is_owner() || !from_base || is_ladder() ? 0
-                                     : is_warm                                ? 1
-                                                                              : batch::curvature_iterations;
+    const bool has_curvature = is_owner() && from_base && !is_ladder() && !is_proposal();
+    const int curvature_iterations = !has_curvature ? 0 : is_warm ? 1 : batch::curvature_iterations;
     std::vector<Side> sides;
     if (from_base) {
       sides = start_at_base();
@@ -59,13 +59,19 @@ class Group {
       take_out_units(area_, cases_, equations_);
       judge(evaluate(iteration_ < curvature_iterations));
     }
-    is_ladder() ? keep() : conclude();
+    is_ladder() ? keep() : is_proposal() ? conclude_proposal() : conclude();
   }
 
  private:
   [[nodiscard]] int count() const { return static_cast<int>(cases_.size()); }
   [[nodiscard]] bool is_owner() const { return model_.surroundings() != nullptr; }
   [[nodiscard]] bool is_ladder() const { return cases_.front()->is_rung; }
+  [[nodiscard]] bool is_proposal() const { return is_owner() && cases_.front()->only_steers; }
+
+  /// How many times a mismatch counts once a plant has switched.
+  [[nodiscard]] double unseen_weight() const {
+    return std::min(grid_.largest_weight(), batch::pending_flow_pu / batch::weak_aim_pu);
+  }
 
   /// Where a solve starts, the interior is in balance but for the outage, so the first step needs no evaluation. Gives
   /// its sides.
@@ -180,7 +186,6 @@ class Group {
     }
     linear_.leaves_out_x_nodes = !is_owner();
     PerLane<double> residuals = border_.balance();
-    const double unseen_weight = std::min(grid_.largest_weight(), batch::pending_flow_pu / batch::weak_aim_pu);
     for (int lane = 0; lane < count(); ++lane) {
       if (moving_[lane] != 0) {
         Accuracy& accuracy = cases_[lane]->accuracy;
@@ -191,7 +196,8 @@ class Group {
                                                    : at_border * batch::pending_flow_pu / interior_tolerance_pu;
         accuracy.remainder_pu = {inside.remainder.largest[lane], inside.remainder.pending[lane]};
         // What a plant takes up in the base factors leaves through the ties once it has switched.
-        const double unseen_pu = cases_[lane]->correction.switches().empty() ? 0 : accuracy.mismatch_pu * unseen_weight;
+        const double unseen_pu =
+            cases_[lane]->correction.switches().empty() ? 0 : accuracy.mismatch_pu * unseen_weight();
         accuracy.pending_flow_pu = std::max(accuracy.pending_flow_pu, unseen_pu);
         residuals[lane] =
             std::max({accuracy.mismatch_pu, at_border, unseen_pu * interior_tolerance_pu / batch::pending_flow_pu});
@@ -319,7 +325,16 @@ class Group {
     if (equations_.state_weights != nullptr) {
       set_anchors(area_, cases_, voltages_, excesses, [this](Node node, int lane) { return voltage_at(node, lane); });
     }
-    keep(is_kept);
+    keep(is_kept || std::ranges::any_of(cases_, &LaneCase::keeps_group));
+  }
+
+  void conclude_proposal() {
+    border_.conclude();
+    for (LaneCase* each : cases_) {
+      if (each->correction.is_past_fold() || each->weakness.is_repelled() || each->must_give_up()) {
+        each->residual_pu.reset();
+      }
+    }
   }
 
   void keep(bool is_kept = true) {

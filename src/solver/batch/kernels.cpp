@@ -23,12 +23,13 @@ struct Loops {
   using Phasor = Twin<double, Width>;
   using Step = Twin<float, Width>;
 
-  static void place(const Tables& tables, std::span<const int> ties, const double* boundary, EquationLanes& equations) {
+  static void place(const Tables& tables, std::span<const int> ties, const double* boundary,
+                    const PerLane<double>& turns, EquationLanes& equations) {
     const State& base = tables.base.state;
     for (int index = 0; index < std::ssize(ties); ++index) {
       const Node node = tables.bus_count + ties[index];
       const Phasor change = Phasor::load(boundary, index);
-      const Real angle = change.x + base.va[node];
+      const Real angle = change.x - Real::load(turns.data()) + base.va[node];
       (Phasor{angle.cos(), angle.sin()} * (change.y + base.vm[node])).store(equations.x_nodes.data(), ties[index]);
     }
     (Real::load(boundary + 2 * ties.size() * Width) + base.slack).store(equations.slacks.data());

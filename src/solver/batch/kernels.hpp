@@ -264,8 +264,10 @@ struct Kernels {
   Excesses (*find_excesses)(const Tables&, const Voltages&, const EquationLanes&);
   /// Each regulator and lane whose output is outside its range.
   std::vector<std::pair<int, int>> (*find_outputs_outside)(const Voltages&, std::span<const OutputRange>);
-  /// Puts the X-nodes of `ties` and the slack at their base values plus `boundary`, which has a row for each.
-  void (*place)(const Tables&, std::span<const int> ties, const double* boundary, EquationLanes&);
+  /// Puts the X-nodes of `ties` and the slack at their base values plus `boundary`, which has a row for each, less the
+  /// `turns`.
+  void (*place)(const Tables&, std::span<const int> ties, const double* boundary, const PerLane<double>& turns,
+                EquationLanes&);
   /// After an evaluation: the powers that the buses lack, where they are larger than their lane's `least`. A plant that
   /// held its voltage in the base case lacks the reactive power that it makes beyond its predicted `outputs`.
   std::vector<Side> (*find_large_sides)(const Tables&, const Voltages&, const LinearLanes&,

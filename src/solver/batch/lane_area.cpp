@@ -9,12 +9,6 @@
 namespace tieline::solver {
 namespace {
 
-std::vector<int> half_ties_of(const Network& network) {
-  std::vector<int> lines(network.tie_count());
-  std::iota(lines.begin(), lines.end(), network.branch_count);
-  return lines;
-}
-
 std::vector<float> tie_gains_of(const Tables& tables) {
   std::vector<float> largest(tables.bus_count);
   std::mutex mutex;
@@ -35,7 +29,7 @@ LaneArea::LaneArea(const Schedule& schedule, std::shared_ptr<const Settled> area
       live_ties(solver::live_ties(base->network)),
       prediction(base->part, base->kink.flows, base->state.slack),
       tie_gains(tie_gains_of(tables)),
-      held(tables, live_ties, nullptr, ends_of(half_ties_of(base->network))),
+      held(tables, live_ties, nullptr, ends_of_half_ties()),
       pieces(*base) {
   for (const int tie : live_ties) {
     const Line& line = base->network.lines[base->network.branch_count + tie];
@@ -54,6 +48,12 @@ std::vector<int> LaneArea::ends_of(std::span<const int> lines) const {
     positions.insert(positions.end(), {position_of(line.from), position_of(line.to)});
   }
   return positions;
+}
+
+std::vector<int> LaneArea::ends_of_half_ties() const {
+  std::vector<int> lines(base->network.tie_count());
+  std::iota(lines.begin(), lines.end(), base->network.branch_count);
+  return ends_of(lines);
 }
 
 const LinearBound& LaneArea::linear_bound() const {

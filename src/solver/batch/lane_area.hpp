@@ -27,6 +27,7 @@ class LaneArea {
   [[nodiscard]] int position_of(Node node) const { return tables.solves.position_of[node]; }
   /// The positions at both ends of `lines`.
   [[nodiscard]] std::vector<int> ends_of(std::span<const int> lines) const;
+  [[nodiscard]] std::vector<int> ends_of_half_ties() const;
   /// Each is made when it is first needed, for an area with a live tie.
   [[nodiscard]] const LinearBound& linear_bound() const;
   [[nodiscard]] const LaterBound& later_bound() const;

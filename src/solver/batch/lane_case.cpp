@@ -144,8 +144,25 @@ void LaneCase::doubt_the_way() {
 
 void LaneCase::return_to_base() {
   correction.return_to_base();
+  last_turn_rad = 0;
   std::ranges::fill(flow_changes_pu, 0);
   boundary.assign(flow_changes_pu.size() + 1, 0);
+}
+
+void LaneCase::start_from(const LaneCase& held) {
+  if (held.last_group == nullptr || !change.lines.empty() || !change.moves.empty()) {
+    return_to_base();
+    return;
+  }
+  last_group = held.last_group;
+  last_lane = held.last_lane;
+  last_turn_rad = held.last_turn_rad;
+  flow_changes_pu = held.flow_changes_pu;
+  std::vector<Correction::Switch> switches = held.correction.switches();
+  for (Correction::Switch& each : switches) {
+    each.response = nullptr;
+  }
+  correction.set_switches(std::move(switches));
 }
 
 void LaneCase::note(const LaneArea& area, const Excess& excess) {

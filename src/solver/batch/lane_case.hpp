@@ -41,6 +41,8 @@ struct LaneCase {
   void doubt_the_way();
   /// For an owner that has not kept where its last solve ended.
   void return_to_base();
+  /// For an owner: starts where the same case has ended while it was held, or else at the base solution.
+  void start_from(const LaneCase& held);
   /// Lists a violation, unless it is on a dark bus or a lost line. A voltage that has moved too far raises a doubt.
   void note(const LaneArea& area, const Excess& excess);
   /// After the last `note`: judges the lines that have stepped, and reads the devices.
@@ -67,6 +69,7 @@ struct LaneCase {
   int holding_areas = 0;                         ///< For an owner: see OwnersChange.
   bool others_hold_voltage = false;              ///< See Owner::others_hold_voltage.
   bool keeps_voltages = false;                   ///< It gets `trial_voltages` in any case.
+  bool keeps_group = false;                      ///< And its `last_group`.
   bool is_declined = false;                      ///< It needs the general path, so it is not solved.
 
   bool only_steers = false;  ///< No result rests on it, so its curve is of no interest.

@@ -106,7 +106,7 @@ bool correct_step(const LinearModel& model, std::span<LaneCase* const> cases, co
   std::vector<int> corrected;
   for (int lane = 0; lane < std::ssize(cases); ++lane) {
     Correction& correction = cases[lane]->correction;
-    if (moving[lane] != 0 && (!correction.empty() || beyond[lane] > model.tables().switch_margin_pu)) {
+    if (moving[lane] != 0 && (!correction.empty() || beyond[lane] > correction.margin_pu())) {
       correction.mark(equations, lane, 1);
       correction.begin(voltages, linear, lane);
       corrected.push_back(lane);

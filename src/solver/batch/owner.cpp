@@ -177,6 +177,7 @@ Owner::Owner(std::shared_ptr<const LaneArea> own_area, std::shared_ptr<const Int
   surroundings = own.x_nodes.empty()
                      ? empty_surroundings(*area)
                      : surroundings_of(*area->base, reduction->equivalent(), gather(reduced_kink, flow_rows(own_rows)));
+  joined.emplace(area->tables, area->live_ties, &*surroundings, area->ends_of_half_ties());
 
   const std::vector<double> impedances_pu = impedances_of(*this);
   grid = grid_of(*interconnection, own, impedances_pu);

@@ -75,8 +75,9 @@ class Owner : public OutageOwner, public std::enable_shared_from_this<Owner> {
   /// Both are absent for an owner that is dark, whose outages all take the general path.
   std::shared_ptr<const Reduction> reduction;
   std::optional<Surroundings> surroundings;
-  double impedance_pu = 0;  ///< The most that an X-node moves for weighted mismatches of one pu at them all.
-  Matrix reduced_kink;      ///< The sides that the other areas' kinks make, after the reduction.
+  std::optional<LinearModel> joined;  ///< With those, for its proposals in other centers' outages.
+  double impedance_pu = 0;            ///< The most that an X-node moves for weighted mismatches of one pu at them all.
+  Matrix reduced_kink;                ///< The sides that the other areas' kinks make, after the reduction.
 
  private:
   std::vector<std::vector<int>> batches_;

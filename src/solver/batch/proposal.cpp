@@ -72,8 +72,11 @@ std::vector<double> sum_of(const Owner& owner, std::span<const double> by_area, 
 
 bool is_slow(const OutageIteration& attempt) {
   const double gap_pu = attempt.last_trial.gap_pu;
-  return attempt.gap_before_pu > 0 ? gap_pu > std::max(batch::slow_gap_pu, attempt.gap_before_pu / batch::best_gain)
-                                   : attempt.starts_from_memory && gap_pu > batch::slow_first_gap_pu;
+  if (attempt.gap_before_pu == 0) {
+    return attempt.starts_from_memory && gap_pu > batch::slow_first_gap_pu;
+  }
+  return gap_pu > std::max(batch::slow_gap_pu, attempt.gap_before_pu / batch::best_gain) ||
+         gap_pu > std::max(batch::stalled_gap_pu, attempt.gap_before_pu / batch::stalled_gain);
 }
 
 double distance(std::span<const double> one, std::span<const double> other) {
@@ -141,7 +144,6 @@ void propose(const LaneArea& area, const BoundaryGrid& grid, const peer::BatchQu
   const int rows = static_cast<int>(area.base_flows_pu.size());
   std::vector<std::size_t> chosen;
   std::vector<std::vector<double>> assumed;
-  std::vector<int> lines;
   for (const peer::Corrections& message : question.assumed()) {
     const std::size_t index = std::ranges::find(held.places, static_cast<int>(message.outage())) - held.places.begin();
     require(index < held.cases.size(), "an assumption keeps to its question");
@@ -150,7 +152,6 @@ void propose(const LaneArea& area, const BoundaryGrid& grid, const peer::BatchQu
     if (is_worth_solving(grid, held, index, corrections)) {
       chosen.push_back(index);
       assumed.push_back(std::move(corrections));
-      std::ranges::copy(held.cases[index].change.lines, std::back_inserter(lines));
     }
   }
   if (chosen.empty()) {
@@ -158,7 +159,7 @@ void propose(const LaneArea& area, const BoundaryGrid& grid, const peer::BatchQu
   }
 
   const int count = static_cast<int>(chosen.size());
-  const LinearModel model(area.tables, area.live_ties, &*owner->surroundings, area.ends_of(lines));
+  const LinearModel& model = owner->joined.value();
   std::vector<LaneCase> joined;
   std::vector<LaneCase*> pointers;
   joined.reserve(count);
@@ -171,7 +172,9 @@ void propose(const LaneArea& area, const BoundaryGrid& grid, const peer::BatchQu
     joined.back().least_passes = 2;  // A stiff plant magnifies what the first leaves.
   }
   place_sources(area, *owner->surroundings, from_columns(rows, count, assumed, std::identity{}), pointers);
-  std::ranges::for_each(joined, &LaneCase::return_to_base);
+  for (int index = 0; index < count; ++index) {
+    joined[index].start_from(held.cases[chosen[index]]);
+  }
   solve_in_lanes(area, model, owner->own_grid, pointers);
 
   Matrix predicted(rows, count);

@@ -39,7 +39,8 @@ void spare_trial_reads(const LaneArea& area, const BoundaryGrid& grid, std::span
   std::vector<int> watched;
   for (LaneCase* each : solved) {
     const bool keeps_x_nodes = each->dark.empty() || each->dark.back() < area.tables.bus_count;
-    if (!each->trial_voltages.empty() && !each->weakness.is_notable() && each->change.moves.empty() && keeps_x_nodes) {
+    if (!each->trial_voltages.empty() && !each->weakness.is_here() && !each->needs_ladder &&
+        each->change.moves.empty() && keeps_x_nodes) {
       tried.push_back(each);
       std::ranges::copy(area.ends_of(each->change.lines), std::back_inserter(watched));
       watch_groups(area, each->change, watched);

@@ -11,8 +11,9 @@ namespace tieline::solver::reading {
 inline constexpr double resonant_gain = 2.5;
 /// Within this distance of the base solution, an area that does not resonate has one root.
 inline constexpr double near_distance = 0.1;
-/// So has one that does, where the base factors led to the root in this many iterations.
-inline constexpr int few_iterations = 4;
+/// So has one that does, where the base factors led to the root in this many iterations. Each has then gained about a
+/// factor of four, at which Newton's method is sure to converge from the same start.
+inline constexpr int few_iterations = 8;
 /// A trial read has come back if its voltages, reference bus and tie flows are within these. The state that it is held
 /// against has residuals of its own.
 inline constexpr double same_distance = 2e-5;
