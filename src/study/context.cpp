@@ -68,7 +68,11 @@ void ask_siblings(round::SolveHost& host, const Scope& scope, const center::Sibl
                   std::function<void(std::vector<Result>)> done,
                   std::function<bool(const std::vector<Result>&)> enough) {
   const auto is_doubted = [&](ReplicaId each) { return host.outbox.connected(each) && !host.liveness.trusted(each); };
-  if (host.is_awake() || std::ranges::none_of(host.outbox.siblings(), is_doubted)) {
+  // Just after a start, the store may serve a moment before any sibling has been heard here.
+  const auto trusted =
+      std::ranges::count_if(host.outbox.siblings(), [&](ReplicaId each) { return host.liveness.trusted(each); });
+  const bool has_majority = 2 * trusted >= std::ssize(host.outbox.siblings());
+  if (has_majority && (host.is_awake() || std::ranges::none_of(host.outbox.siblings(), is_doubted))) {
     poll_siblings(host, scope, request, std::move(done), std::move(enough));
     return;
   }
