@@ -76,6 +76,18 @@ more cycles raised four: one new element, and three buses at 1.1000 pu that beca
 While all 14 replicas solve the next snapshot on those two cores, 45 reads took 0.035 s at the median and 0.89 s at worst,
 and acknowledgements 0.11 and 3.2 s.
 
+Later, `bench.operators_waits faults-65k list` read the largest list four times a second, during three solves in a row of all 14 centers on four cores.
+Each row is one run of about 450 reads, beside other work at idle priority.
+
+| | Median, s | The two slowest |
+|---|---|---|
+| Before the caution `jump` | 0.011 | 0.162, 0.162 |
+| With it, and with the newest solution read before the next solve's batches | 0.012 | 0.123, 0.280 |
+| With it, at the usual urgency of reads | 0.011 | 0.155, 0.299 |
+
+We guessed that the first read of a solution waits behind the batches. The higher urgency gained nothing, so it is only in `experiments/urgent-live-list`.
+One read in a run still passes 0.2 s. Its 0.07 s of work on two sevenths of a core would explain that, but we did not trace it, nor why the first row has none.
+
 Unasked, only a center's first replica reads the solution, three seconds after it and between solves.
 
 ## Warnings
