@@ -98,6 +98,7 @@ Node::Node(NodeConfig config, store::RowsFailed rows_failed)
                 .host = host_of(config_),
                 .former_host = former_host_of(config_),
                 .on_one_machine = centers_on_one_machine(config_.federation),
+                .hubs = config_.federation.hubs,
                 .protocols = config_.protocols,
                 .study_limits = {.per_minute = config_.studies_per_minute,
                                  .threads = static_cast<int>((config_.threads + 1) / 2)},

@@ -37,6 +37,7 @@ class Replica {
     std::uint64_t host = 0;  ///< These two are as for ReplicatedStore::create.
     std::optional<std::uint64_t> former_host;
     std::set<CenterId> on_one_machine;  ///< As in messaging::Context.
+    std::vector<CenterId> hubs;
     ledger::Protocols protocols;
     study::Limits study_limits;
     ledger::Place place;

@@ -144,6 +144,13 @@ void Combiner::conclude(peer::BaseResult result, const Answerers& answerers) {
   peer::Base base = summary(result, outlines);
   plan_relays(ties, base);
   const auto latency = [this](CenterId center) { return host_.calls.usual_latency(center, CallKind::newton); };
+  if (!base.fan_outs().empty() && host_.peers.reaches_far()) {
+    solver::PerCenter<Duration> latencies;
+    for (const auto& [center, offered] : offers_) {
+      latencies[center] = latency(center);
+    }
+    note_the_distant(latencies, base);
+  }
   plan_regions(by_center, latency, host_.peers.reaches_far(), SnapshotId{announcements_.pin()->snapshot()}, base);
   *base.mutable_stamp() = *announcements_.pin();
   base.mutable_stamp()->set_attempt(next_attempt(followed_, rank_));

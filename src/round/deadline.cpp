@@ -76,12 +76,20 @@ Pending Deadline::pending() const {
   if (refused_before_ && submitted_) {  // A run that begins overdue announces nothing.
     std::erase(centers, site_.self.center);
   }
+  std::vector<CenterId> merely_silent;
+  std::ranges::copy_if(centers, std::back_inserter(merely_silent), [this](CenterId center) {
+    const auto is_connected = [this](ReplicaId replica) { return site_.outbox.connected(replica); };
+    return announcements_.announcements().contains(center) &&
+           std::ranges::count_if(site_.membership.replicas_of(center), is_connected) >=
+               site_.membership.at(center).majority();
+  });
   return {.snapshot = snapshot_,
           .overdue = now >= at() || refused,
           .refused = refused,
           .in_doubt = over() && now >= at() && !refused && now - quorum_seen_at_ > 2 * alone_after,
           .superseded = is_outdated(),
-          .missing = refused && is_outdated() ? std::vector<CenterId>() : std::move(centers)};
+          .missing = refused && is_outdated() ? std::vector<CenterId>() : std::move(centers),
+          .merely_silent = std::move(merely_silent)};
 }
 
 // Others may have given up their connections during a long pause, or have started meanwhile.

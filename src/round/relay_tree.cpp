@@ -1,6 +1,7 @@
 #include "round/relay_tree.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <vector>
 
 namespace tieline::round {
@@ -33,6 +34,20 @@ void plan_relays(const solver::PerCenter<int>& ties, peer::Base& base) {
   }
 }
 
+// With a fan-out of three, two thirds of a tree are leaves.
+void note_the_distant(const solver::PerCenter<Duration>& latencies, peer::Base& base) {
+  constexpr Duration noise = std::chrono::milliseconds(20);
+  std::vector<Duration> all(latencies.size());
+  std::ranges::copy(latencies | std::views::values, all.begin());
+  std::ranges::sort(all);
+  const Duration usual = std::max(all.at(all.size() / 2) * 3 / 2 + noise, all.at(all.size() * 2 / 3));
+  for (const auto& [center, latency] : latencies) {
+    if (latency > usual) {
+      base.add_distant(raw(center));
+    }
+  }
+}
+
 CenterId source_of(CenterId author, CenterId receiver, const peer::Base& base, const Membership& membership) {
   const auto planned = base.fan_outs().find(raw(author));
   if (planned == base.fan_outs().end()) {
@@ -41,12 +56,14 @@ CenterId source_of(CenterId author, CenterId receiver, const peer::Base& base, c
   // Those with little of their own to send come first, and take turns at the top of the trees.
   std::vector<CenterId> order;
   std::vector<CenterId> busy;
+  std::vector<CenterId> distant;
   std::size_t turn = 0;
   for (const Center& center : membership.centers) {
+    const bool is_distant = std::ranges::binary_search(base.distant(), raw(center.id));
     if (const auto fan_out = base.fan_outs().find(raw(center.id)); fan_out == base.fan_outs().end()) {
-      order.push_back(center.id);
+      (is_distant ? distant : order).push_back(center.id);
     } else if (center.id != author) {
-      busy.push_back(center.id);
+      (is_distant ? distant : busy).push_back(center.id);
       turn += center.id < author ? fan_out->second : 0;
     }
   }
@@ -55,6 +72,7 @@ CenterId source_of(CenterId author, CenterId receiver, const peer::Base& base, c
   }
   order.insert(order.begin(), author);
   order.insert(order.end(), busy.begin(), busy.end());
+  order.insert(order.end(), distant.begin(), distant.end());
 
   const auto place = std::ranges::find(order, receiver) - order.begin();
   const std::ptrdiff_t fan_out = std::max<std::ptrdiff_t>(planned->second, 1);

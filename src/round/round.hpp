@@ -34,6 +34,8 @@ struct Pending {
   bool superseded = false;
   /// Centers that have not announced it, or do not answer.
   std::vector<CenterId> missing;
+  /// Those of them that have announced it and are still connected. A full link is enough for that.
+  std::vector<CenterId> merely_silent;
 
   /// Of its refusal. A center refuses alone only when most others are out of reach, though it may not know which.
   [[nodiscard]] peer::Reason reason() const { return superseded ? peer::REASON_SUPERSEDED : peer::REASON_UNREACHABLE; }
@@ -64,6 +66,7 @@ class Rounds {
     store::ReplicatedStore& store;
     ModelCache& model_cache;
     std::set<CenterId> on_one_machine;  ///< As in messaging::Context.
+    std::vector<CenterId> hubs;         ///< Those of the charter. They are the first to combine.
   };
 
   struct Events {

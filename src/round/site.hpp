@@ -24,6 +24,7 @@ struct Site : SolveHost {
                    .on_one_machine = std::move(context.on_one_machine)},
                   std::move(handlers)),
         settings(std::move(context.settings)),
+        hubs(std::move(context.hubs)),
         center_key(std::move(context.center_key)),
         ledger(context.ledger),
         store(context.store),
@@ -34,6 +35,7 @@ struct Site : SolveHost {
   }
 
   Settings settings;
+  std::vector<CenterId> hubs;
   std::string center_key;
   ledger::Ledger& ledger;
   store::ReplicatedStore& store;

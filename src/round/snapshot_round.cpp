@@ -10,8 +10,12 @@ SnapshotRound::SnapshotRound(Site& site, SnapshotId snapshot, Task pinned)
       began_at_(site.runtime.now()),
       timeline_{.snapshot = snapshot},
       order_(rendezvous_order(snapshot, site.membership)),
+      combiners_(order_),
       announcements_(site, site.agreed_settings, snapshot, order_),
       deadline_(site, snapshot, announcements_, order_) {
+  // The combiner deals with every center, which is too much for a small member's machine and link.
+  std::ranges::stable_partition(combiners_,
+                                [&](ReplicaId each) { return std::ranges::count(site.hubs, each.center) > 0; });
   create_work();
   // It has missed the announcements. Until it has joined the solve, its center has too few copies of the details.
   constexpr Duration just_started_for = std::chrono::milliseconds(500);
@@ -25,7 +29,7 @@ void SnapshotRound::create_work() {
                                                .snapshot = timeline_.snapshot,
                                                .announcements = announcements_,
                                                .deadline = deadline_,
-                                               .order = order_,
+                                               .order = combiners_,
                                                .reached = [this](std::string_view phase) { reached(phase); }});
   work_->area().announcement([this](const peer::Announcement& own) {
     reached("announced");

@@ -60,6 +60,7 @@ class SnapshotRound {
   Instant began_at_;
   Timeline timeline_;
   std::vector<ReplicaId> order_;
+  std::vector<ReplicaId> combiners_;  ///< The same, but with the hubs first.
   AnnouncementSet announcements_;
   Deadline deadline_;
   std::unique_ptr<Work> work_;  ///< Freed by the first tick after the deadline is over.

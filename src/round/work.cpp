@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "round/base_summary.hpp"
+#include "round/regions.hpp"
 
 namespace tieline::round {
 namespace {
@@ -205,10 +206,15 @@ void Work::receive(ReplicaId from, peer::Base base) {
   if (!pin) {
     early_base_ = {from, std::move(base)};
   } else if (same(pin_stamp(base.stamp()), *pin)) {
-    // Others pass a base on only to a replica that has missed it.
-    if (arrival_ == Arrival::just_started && !base_ && from.center != CenterId{base.author()}) {
+    // Outside the tree, others pass a base on only to a replica that has missed it.
+    if (arrival_ == Arrival::just_started && !base_ && from.center != CenterId{base.author()} &&
+        !base.goes_down_a_tree()) {
       arrival_ = Arrival::missed_base;
     }
+    if (base.goes_down_a_tree() && from.center != site_.self.center && better_base(base.stamp(), best_base())) {
+      pass_down(base, false);
+    }
+    base.clear_goes_down_a_tree();
     adopt(share(std::move(base)));
   } else {
     site_.outbox.count("dropped_for_pin");
@@ -222,13 +228,41 @@ void Work::spread(peer::Base base) {
   adopt(share(std::move(base)));
 }
 
+// A base grows with the centers, so a copy for every replica would fill the combiner's link for seconds. One that the
+// tree misses gets it from the first that asks it for anything.
+void Work::pass_down(peer::Base base, bool is_root) {
+  std::vector<ReplicaId> to(site_.outbox.siblings().begin(), site_.outbox.siblings().end());
+  for (const Center& center : site_.membership.centers) {
+    const CenterId delegate = delegate_of(center.id, base).value_or(center.id);
+    if (center.id == site_.self.center || !(delegate == center.id ? is_root : delegate == site_.self.center)) {
+      continue;
+    }
+    const auto lead = base.leads().find(raw(center.id));
+    if (const ReplicaId first{center.id, lead == base.leads().end() ? 0 : lead->second % center.replicas};
+        site_.liveness.fit(first)) {
+      to.push_back(first);
+    } else {
+      std::ranges::copy(site_.membership.replicas_of(center.id), std::back_inserter(to));
+    }
+  }
+  peer::RoundMessage message = about(context_.snapshot);
+  base.set_goes_down_a_tree(true);
+  *message.mutable_base() = std::move(base);
+  site_.outbox.send(to, std::move(message));
+}
+
 // Siblings get the whole result at once, so that it outlasts this replica.
 void Work::spread(peer::Base base, peer::BaseResult whole) {
   center::IntraCenterMessage message;
   message.set_snapshot(raw(context_.snapshot));
   *message.mutable_base_result() = whole;
   whole_results_[base.stamp().base()].set(share(std::move(whole)));
-  spread(std::move(base));
+  if (site_.has_many_centers() && site_.peers.reaches_far()) {
+    pass_down(base, true);
+    adopt(share(std::move(base)));
+  } else {
+    spread(std::move(base));
+  }
   site_.outbox.tell(site_.outbox.siblings(), std::move(message));
 }
 

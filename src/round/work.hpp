@@ -79,6 +79,7 @@ class Work {
   void serve_held();
   void spread(peer::Base base);
   void spread(peer::Base base, peer::BaseResult whole);
+  void pass_down(peer::Base base, bool is_root);
   void reopen(const std::vector<solver::AnswerId>& lost);
   void adopt(std::shared_ptr<const peer::Base> base);
   void compare_bases(ReplicaId with);

@@ -19,6 +19,8 @@ constexpr Duration burst_span = 50ms;
 constexpr Duration first_turn = 500ms;
 /// An order reaches every center's replicas in this time.
 constexpr Duration turn_length = 250ms;
+/// Across a wide area the orders leave through one link, so they take that again for each so many centers.
+constexpr int far_centers_per_turn_length = 64;
 /// An estimate costs as much as a solution, so it is not begun for a feed that is only a little slower than the rest.
 constexpr Duration usual_spread_of_feeds = 2500ms;
 constexpr int most_without_a_rush = 3;
@@ -82,7 +84,13 @@ void AdvisorySchedule::note_the_early(const round::Pending& pending, Instant sin
 }
 
 // Silence means nothing during a solve or a rush, since announcements may wait for those.
-void AdvisorySchedule::review(const std::vector<round::Pending>& pending) {
+void AdvisorySchedule::review(std::vector<round::Pending> pending) {
+  // Among many centers, each replica takes others for silent. Each would order an estimate of its own, which asks every
+  // center and so silences more. A refusal names the same ones to all.
+  for (round::Pending& each : pending | std::views::take(host_.has_many_centers() ? pending.size() : 0)) {
+    std::erase_if(each.missing,
+                  [&](CenterId center) { return std::ranges::binary_search(each.merely_silent, center); });
+  }
   const auto lacks_few = [this](const round::Pending& each) { return is_minority(each.missing.size()); };
   const bool is_busy = context_.is_solving() || std::ranges::count_if(pending, lacks_few) > most_without_a_rush;
   std::vector<Lack> due;
@@ -190,7 +198,9 @@ Duration AdvisorySchedule::turn() const {
   const auto rank = static_cast<unsigned>(std::ranges::find(centers, host_.self.center, &Center::id) - centers.begin());
   const auto is_ahead = [this](ReplicaId sibling) { return sibling < host_.self && host_.liveness.trusted(sibling); };
   const bool is_first = std::ranges::none_of(host_.outbox.siblings(), is_ahead);
-  return first_turn + (static_cast<int>(std::bit_width(rank)) + (is_first ? 0 : host_.self.index)) * turn_length;
+  const auto crowds = host_.peers.reaches_far() ? std::ssize(centers) / far_centers_per_turn_length : 0;
+  return first_turn +
+         (static_cast<int>(std::bit_width(rank)) + (is_first ? 0 : host_.self.index)) * (1 + crowds) * turn_length;
 }
 
 void AdvisorySchedule::plan(SnapshotId snapshot, std::vector<std::uint32_t> absent, Occasion occasion) {

@@ -24,7 +24,7 @@ class AdvisorySchedule {
   [[nodiscard]] bool is_wanted() const { return notes_.wants_advisories(); }
   /// A center that is known to be down, or whose feed stays silent after most others', need not be awaited until the
   /// deadline.
-  void review(const std::vector<round::Pending>& pending);
+  void review(std::vector<round::Pending> pending);
   /// This center has. The snapshot may have been refused long ago, for a stray submission of another's.
   void submitted(SnapshotId snapshot);
   void decided(const peer::Record& record);

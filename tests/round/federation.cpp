@@ -66,6 +66,8 @@ void Federation::install(ReplicaId id) {
   machine(id).install([this, id] {
     const auto connections =
         hubs_ ? std::make_shared<Connections>(world_, connections_, id, founding_, *hubs_) : nullptr;
+    std::vector<CenterId> hubs(hubs_.value_or(0));
+    std::ranges::transform(std::span(founding_.centers).first(hubs.size()), hubs.begin(), &Center::id);
     auto replica = std::make_shared<node::Replica>(
         node::Replica::Setup{.self = id,
                              .membership = amended_.contains(id) ? membership_ : founding_,
@@ -73,6 +75,7 @@ void Federation::install(ReplicaId id) {
                              .center_key = center_key(id.center),
                              .host = hosts_[id],
                              .on_one_machine = on_one_machine_,
+                             .hubs = std::move(hubs),
                              .place = {backups_}},
         connections ? node::Replica::Ports{*connections, machine(id).disk(), *connections, siblings_.link(id)}
                     : node::Replica::Ports{machine(id), machine(id).disk(), peers_.link(id), siblings_.link(id)});

@@ -61,6 +61,43 @@ TEST(Regions, AcrossAWideAreaTheDutyRotatesAmongThoseThatAnswerSoonest) {
   EXPECT_THAT(delegates, ElementsAre(1, 3, 5, 7, 9));
 }
 
+TEST(Regions, AcrossAWideAreaTheBaseLeavesTheCombinerOnceForEachCenter) {
+  Federation federation(1, members(18, 3));
+  federation.world().conditions().between_centers = {19ms, 21ms};
+  int copies = 0;
+  federation.peers().drop_if([&](ReplicaId, ReplicaId, const wire::PeerEnvelope& envelope) {
+    copies += envelope.round().has_base() ? 1 : 0;
+    return false;
+  });
+  federation.publish(1);
+  EXPECT_EQ(copies, 17);
+}
+
+TEST(Regions, ACenterThatIsSilentForAWhileInASolveStartsNoEstimate) {
+  Federation federation(1, members(18, 1));
+  federation.world().conditions().between_centers = {19ms, 21ms};
+  federation.publish(1);
+  const auto asks_about_outages = [](ReplicaId, ReplicaId, const peer::RoundMessage& sent) {
+    return sent.request().question().has_batch();
+  };
+  federation.on_first(asks_about_outages, [&](ReplicaId, ReplicaId to, const auto&) {
+    federation.machine(to).pause();
+    federation.world().after(5s, [&federation, to] { federation.machine(to).resume(); });
+  });
+  EXPECT_GT(federation.publish(2), 5s);
+  EXPECT_EQ(federation.counted("study_conducted"), 0);
+}
+
+TEST(Regions, OnlyHubsCombine) {
+  Federation::Shape shape = members(8, 3);
+  shape.hubs = 2;
+  Federation federation(1, shape);
+  for (int snapshot = 1; snapshot <= 6; ++snapshot) {
+    federation.publish(snapshot);
+    EXPECT_LE(federation.outcome(snapshot).published().combiner_center(), 2);
+  }
+}
+
 class AmongMembers : public ::testing::Test {
  protected:
   AmongMembers() {

@@ -37,6 +37,26 @@ TEST(RelayTree, ReachesEveryCenterAndSpreadsTheLoad) {
   }
 }
 
+TEST(RelayTree, HasDistantCentersOnlyAsLeaves) {
+  Membership membership;
+  solver::PerCenter<int> ties;
+  solver::PerCenter<Duration> latencies;
+  for (std::uint32_t id = 1; id <= 300; ++id) {
+    membership.centers.push_back({CenterId{id}, "", 3});
+    ties[CenterId{id}] = id <= 3 ? 400 : 3;
+    latencies[CenterId{id}] = (id % 10 == 0 ? 150ms : 40ms) + id % 7 * 5ms;
+  }
+  peer::Base base;
+  plan_relays(ties, base);
+  note_the_distant(latencies, base);
+  EXPECT_EQ(base.distant_size(), 30);
+  for (const CenterId author : {CenterId{1}, CenterId{2}, CenterId{3}}) {
+    for (const Center& receiver : std::span(membership.centers).subspan(3)) {
+      EXPECT_NE(raw(source_of(author, receiver.id, base, membership)) % 10, 0);
+    }
+  }
+}
+
 TEST(RelayTree, IsNotUsedForSmallEquivalents) {
   solver::PerCenter<int> ties;
   for (std::uint32_t id = 1; id <= 14; ++id) {

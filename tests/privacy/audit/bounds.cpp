@@ -152,6 +152,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"Base.leads", centers},
       {"Base.fan_outs", centers},
       {"Base.delegates", centers},
+      {"Base.distant", centers},
       {"RegionQuestions.centers", centers},
       {"RegionQuestions.questions", centers},
       {"RegionQuestions.unused", centers},
