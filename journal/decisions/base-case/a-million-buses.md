@@ -26,13 +26,13 @@ If the boundary system has none either, the root is upper. Anything else takes t
 - No determinant backs the search up at the boundary, so it must be surer. Eight drawn columns cost what one does, since a pass waits for memory.
   Together they miss a mode with a chance of 3 in a billion, and need to fade only 2,000-fold: 3 to 5 passes, where one column took 4 to 18.
 
-I ran both tests on every root of about 2,200 random networks, with the brief one switched on at any size.
+I ran both tests on every root of about 1,800 random networks, with the brief one switched on at any size.
 
 | Networks | Both pass | Only the whole one passes | Both fail | Only the brief one passes |
 |---|--:|--:|--:|--:|
-| Plain, and overloaded | 2,614 | 550 | 373 | 0 |
+| Plain, and overloaded | 4,574 | 28 | 48 | 0 |
 | Narrow ranges | 3,799 | 24 | 2,129 | 0 |
-| Feeders | 4,534 | 27 | 47 | 0 |
+| Feeders | 2,574 | 549 | 372 | 0 |
 
 Those networks are full of series capacitors, and the second column would cost them a round trip. So it is used above 100 ties only, where it passed in every study.
 
