@@ -1,6 +1,7 @@
 #include <array>
 #include <cmath>
 #include <limits>
+#include <map>
 
 #include "solver/continuation/canonical_state.hpp"
 #include "solver/continuation/constants.hpp"
@@ -89,7 +90,7 @@ class BaseCase {
     CheckedPoint direct = co_await begin_directly(Start::MODEL);
     count_halves_of_plants(direct);
     if (!direct || direct.any(&Answer::has_opposed_plants)) {
-      const CheckedPoint start = co_await begin(problem_.start(Start::MODEL));
+      const CheckedPoint start = co_await begin_at(Start::MODEL);
       is_tangled_ = !start || start.any(&Answer::has_opposed_plants);
       if (start && start.any(&Answer::has_opposed_plants)) {
         co_await take_canonical_state(start);
@@ -105,7 +106,7 @@ class BaseCase {
       co_return refusal();
     }
     if (best_.reason == peer::REASON_SHORTFALL && !origin_) {
-      origin_ = co_await begin(problem_.start(Start::MODEL));  // It tells whose ties the snapshot moves.
+      origin_ = co_await begin_at(Start::MODEL);  // It tells whose ties the snapshot moves.
     }
     if (best_.reason == peer::REASON_NONE && !best_.point.is_concluded()) {
       best_.point = co_await coordinator_.conclude(best_.point);
@@ -134,6 +135,7 @@ class BaseCase {
     given_curve,
     given_relaxation,
     no_load_curve,
+    loaded_curve,
     flat_relaxation,
     twin,
     headroom,
@@ -141,6 +143,15 @@ class BaseCase {
     textbook,
     regaining,
     loading
+  };
+
+  enum class Origin : std::uint8_t { last_solution = Start::LAST_SOLUTION, model, no_load, flat, loaded };
+
+  /// A path that some search has begun, and that the others can take up with no exchange.
+  struct Begun {
+    CheckedPoint start;
+    SlackRange range;
+    int exchanges = 0;
   };
 
   [[nodiscard]] static bool is_answer(const Candidate& candidate) {
@@ -235,7 +246,7 @@ class BaseCase {
       co_return true;
     };
     std::vector<std::function<Task<bool>(Channel&)>> jobs;
-    for (const Stage stage : {given_curve, given_relaxation, no_load_curve, flat_relaxation, twin, headroom,
+    for (const Stage stage : {given_curve, given_relaxation, no_load_curve, loaded_curve, flat_relaxation, twin, headroom,
                               brief_textbook, textbook, regaining, loading}) {
       jobs.emplace_back([this, stage](Channel& own) { return search_ahead(own, stage); });
     }
@@ -261,6 +272,8 @@ class BaseCase {
       return false;
     }
     switch (stage) {
+      case loaded_curve:
+        return has_few_ties();
       case twin:
         return has_few_ties() && coordinator_.lower_root() && !has_sought_twin_;
       case brief_textbook:
@@ -283,6 +296,7 @@ class BaseCase {
     }
     BaseCase scout(channel, problem_, {});
     scout.coordinator_ = coordinator_.apart(channel);
+    scout.begun_ = begun_;
     const CheckedPoint start = co_await scout.begin_stage(stage);
     if (stage == twin) {
       scout.lower_ = lower_ = coordinator_.lower_root();
@@ -294,8 +308,8 @@ class BaseCase {
   }
 
   Task<CheckedPoint> begin_stage(Stage stage) {
-    if (stage != no_load_curve && stage != flat_relaxation && stage != loading) {
-      origin_ = co_await begin(problem_.start(Start::MODEL));
+    if (stage != no_load_curve && stage != loaded_curve && stage != flat_relaxation && stage != loading) {
+      origin_ = co_await begin_at(Start::MODEL);
       if (stage != twin && stage != brief_textbook && stage != textbook) {
         co_return origin_;
       }
@@ -304,7 +318,14 @@ class BaseCase {
     if (!unloaded || stage == no_load_curve || stage == loading) {
       co_return unloaded;
     }
-    flat_ = co_await begin(unloaded->at, true);
+    if (stage == loaded_curve) {
+      const Candidate loaded = co_await search(no_load_curve, unloaded);
+      if (loaded.is_root()) {
+        loaded_ = co_await begin_once(Origin::loaded, loaded.point->at, true);
+      }
+      co_return loaded_;
+    }
+    flat_ = co_await begin_once(Origin::flat, unloaded->at, true);
     co_return !flat_ || stage == flat_relaxation ? flat_ : plain_start();
   }
 
@@ -314,6 +335,8 @@ class BaseCase {
         return follow_from(std::move(start));
       case no_load_curve:
         return follow_curve(coordinator_, std::move(start), rough_tolerance);
+      case loaded_curve:
+        return follow_from(std::move(start), true);
       case twin:
         return solve_from_above(coordinator_, lower_, std::move(start), base_tolerance);
       case headroom:
@@ -381,7 +404,7 @@ class BaseCase {
     co_await seek_upper_twin();
     // Before any haste, which must not choose the reason.
     if (!best_.is_root()) {
-      const CheckedPoint start = co_await begin(problem_.start(Start::MODEL));
+      const CheckedPoint start = co_await begin_at(Start::MODEL);
       const Candidate end = co_await in_turn(headroom, start);
       has_run_out_ = end.reason == peer::REASON_SHORTFALL;
     }
@@ -401,7 +424,7 @@ class BaseCase {
     }
     co_await seek_upper_twin();
     if (!best_.is_sound() && coordinator_.has_lost_voltage_control()) {
-      const CheckedPoint start = co_await begin(problem_.start(Start::MODEL));
+      const CheckedPoint start = co_await begin_at(Start::MODEL);
       consider(co_await in_turn(regaining, start));
     }
     if (may_have_misjudged_a_root()) {
@@ -415,7 +438,7 @@ class BaseCase {
   Task<bool> seek_upper_twin() {
     const CheckedPoint lower = coordinator_.lower_root();
     if (!best_.is_sound() && lower && origin_ && !std::exchange(has_sought_twin_, true)) {
-      const bool is_as_foreseen = std::exchange(lower_, lower).point == lower.point && flat_;
+      const bool is_as_foreseen = std::exchange(lower_, lower).point == lower.point && has_usual_plain_start();
       consider(co_await in_turn(twin, plain_start(), is_as_foreseen));
     }
     co_return true;
@@ -446,6 +469,26 @@ class BaseCase {
     return coordinator_.begin(std::move(position), restarts);
   }
 
+  Task<CheckedPoint> begin_once(Origin origin, Position position, bool restarts) {
+    if (const auto known = begun_->find(origin); known != begun_->end()) {
+      coordinator_.set_budget(coordinator_.exchanges() + continuation::base_path_exchanges);
+      if (coordinator_.has_budget()) {
+        coordinator_.take_up(known->second.start, known->second.range, known->second.exchanges);
+        co_return known->second.start;
+      }
+    }
+    const int first = coordinator_.exchanges();
+    const CheckedPoint start = co_await begin(std::move(position), restarts);
+    if (start) {
+      begun_->try_emplace(origin, start, coordinator_.slack_range(), coordinator_.exchanges() - first);
+    }
+    co_return start;
+  }
+
+  Task<CheckedPoint> begin_at(Start::Kind kind) {
+    return begin_once(static_cast<Origin>(kind), problem_.start(kind), false);
+  }
+
   /// A start from which the curve leads far is no guide, unless it `is_trusted`.
   Task<Candidate> follow_from(CheckedPoint start, bool is_trusted = false) {
     if (!start || (!is_trusted && !(start->length_of(1 - start->at.parameter) < continuation::farthest_start))) {
@@ -470,7 +513,7 @@ class BaseCase {
     if (is_done()) {
       co_return true;
     }
-    const CheckedPoint start = co_await begin(problem_.start(kind));
+    const CheckedPoint start = co_await begin_at(kind);
     if (!start) {
       co_return true;
     }
@@ -491,7 +534,7 @@ class BaseCase {
     if (problem_.prepare_no_load) {
       co_await problem_.prepare_no_load(coordinator_.channel());
     }
-    co_return co_await begin(problem_.start(Start::NO_LOAD));
+    co_return co_await begin_at(Start::NO_LOAD);
   }
 
   /// First with all units sharing the imbalance: losses grow with the square of the load, and one
@@ -507,12 +550,12 @@ class BaseCase {
     has_collapsed_ = ends_steeply(loaded) &&
                      (loaded.margin < nearly_whole_share ? !has_come_near_ : has_ended_steeply_ && !is_tangled_);
     if (loaded.is_root()) {
-      loaded_ = co_await begin(loaded.point->at, true);
-      consider(co_await follow_from(loaded_, true), Standing::implausible);
+      loaded_ = co_await begin_once(Origin::loaded, loaded.point->at, true);
+      consider(co_await in_turn(loaded_curve, loaded_), Standing::implausible);
     }
     // An area that resonates with its half ties can end that curve, but not a relaxation from the same flat voltages.
     if (!best_.is_sound()) {
-      flat_ = co_await begin(unloaded->at, true);
+      flat_ = co_await begin_once(Origin::flat, unloaded->at, true);
       consider(co_await in_turn(flat_relaxation, flat_));
     }
     co_return true;
@@ -531,6 +574,9 @@ class BaseCase {
   [[nodiscard]] const CheckedPoint& plain_start() const {
     return flat_ && origin_ && origin_.any(&Answer::implausible) ? flat_ : origin_;
   }
+
+  /// It is the one that a scout has.
+  [[nodiscard]] bool has_usual_plain_start() const { return flat_ || !origin_.any(&Answer::implausible); }
 
   Task<bool> fall_back(int exchanges) {
     coordinator_.set_budget(coordinator_.exchanges() + exchanges);
@@ -557,11 +603,11 @@ class BaseCase {
   Task<bool> solve_as_textbook() {
     bool needs_longer = is_tangled_;
     if (origin_ && !is_tangled_) {
-      consider(co_await in_turn(brief_textbook, plain_start(), static_cast<bool>(flat_)));
+      consider(co_await in_turn(brief_textbook, plain_start(), has_usual_plain_start()));
       needs_longer = !has_collapsed_ && !best_.is_sound() && coordinator_.exchanges() >= coordinator_.budget();
     }
     if (origin_ && needs_longer) {
-      consider(co_await in_turn(textbook, plain_start(), static_cast<bool>(flat_)));
+      consider(co_await in_turn(textbook, plain_start(), has_usual_plain_start()));
     }
     co_return true;
   }
@@ -590,6 +636,7 @@ class BaseCase {
   Candidate best_;
   std::unique_ptr<BaseCase> warm_;  ///< The search from the last solution, once it has begun.
   std::array<EarlySearch, loading + 1> early_;
+  std::shared_ptr<std::map<Origin, Begun>> begun_ = std::make_shared<std::map<Origin, Begun>>();
   CheckedPoint lower_;  ///< The root whose twin is sought.
   std::ptrdiff_t halves_of_plants_ = 0;
   bool is_tangled_ = false;  ///< Some area has opposed plants, so the limits may hide states from every curve.

@@ -365,6 +365,15 @@ Task<CheckedPoint> Coordinator::begin(Position position, bool restarts, std::uin
   co_return co_await ask(std::move(position), request, {});
 }
 
+void Coordinator::take_up(const CheckedPoint& start, const SlackRange& range, int exchanges) {
+  exchanges_ += exchanges;
+  slack_range_ = range;
+  stops_at_set_points_ = false;
+  if (!start.any(&Answer::holds_voltage)) {
+    traffic_->has_lost_voltage_control = true;
+  }
+}
+
 Task<CheckedPoint> Coordinator::check(Position position) {
   const bool concludes = position.parameter == 1;
   const bool tests_branch =

@@ -142,6 +142,8 @@ class Coordinator {
   /// Asks the areas of which nothing is known yet, and learns the island's range of slack. `restarts` takes all areas
   /// to the start of a path to their true equations, in drawn limit states unless `draw` is 0.
   Task<CheckedPoint> begin(Position position, bool restarts = false, std::uint64_t draw = 0);
+  /// Goes on as if it had begun that path itself, in so many exchanges.
+  void take_up(const CheckedPoint& start, const SlackRange& range, int exchanges);
   /// Has every area follow its own curve to the position. At a share of 1, each concludes if it is solved.
   Task<CheckedPoint> check(Position position);
   /// The same short of 1, where the areas keep their states as the last that held before a nose, along `tangent`.
