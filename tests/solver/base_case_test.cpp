@@ -63,6 +63,30 @@ TEST(CancellationLevel, RefusesNoBaseCaseThatACurveOrARelaxationSolves) {
   EXPECT_EQ(Federation(grid, {}, is_fully_cancelled(conditions)).solve()->base().refusal(), peer::REASON_NONE);
 }
 
+TEST(CancellationLevel, EndsTheLastResortsOfALargeBaseCaseThatIsOverloadedAndKeepsItsSuspects) {
+  synth::Options options;
+  options.areas = 4;
+  options.buses = 2000;
+  options.ties = 120;
+  options.contingencies = 1;
+  constexpr double growth = 1.8;  // Too little to end the curve from no load at its start.
+  grid::Grid grid = synth::make_study(options).grid;
+  for (grid::Bus& bus : grid.buses) {
+    bus.pd_mw *= growth;
+    bus.qd_mvar *= growth;
+  }
+  for (grid::Generator& unit : grid.generators) {
+    unit.pg_mw *= growth;
+    unit.pmax_mw *= growth;
+  }
+  const auto whole = Federation(grid, {}).solve_base();
+  const auto hurried = Federation(grid, {}, is_fully_cancelled()).solve_base();
+  EXPECT_EQ(hurried->base().refusal(), peer::REASON_DIVERGED);
+  EXPECT_THAT(hurried->base().suspect_centers(), ::testing::ElementsAreArray(whole->base().suspect_centers()));
+  EXPECT_FALSE(hurried->base().suspect_centers().empty());
+  EXPECT_LT(hurried->base_case.exchanges, whole->base_case.exchanges);
+}
+
 // Only the last resorts solve several of the kept cases.
 TEST(CancellationLevel, ChangesNoResultOfABaseCaseThatHasASolution) {
   for (const std::filesystem::path& file : kept_case_files(TIELINE_SOURCE_DIR "/tests/solver/cases")) {

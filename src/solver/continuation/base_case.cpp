@@ -119,7 +119,7 @@ class BaseCase {
     co_return best_;
   }
 
-  /// The load is many times what the network carries, so a cancellation may end the rest of the search.
+  /// The load is plainly more than the network carries, so a cancellation may end the rest of the search.
   void give_up_hope() {
     is_hopeless_ = true;
     coordinator_.heed(cancellation_, CancellationLevel::ends_last_resorts, CancellationLevel::ends_last_resorts);
@@ -246,8 +246,8 @@ class BaseCase {
       co_return true;
     };
     std::vector<std::function<Task<bool>(Channel&)>> jobs;
-    for (const Stage stage : {given_curve, given_relaxation, no_load_curve, loaded_curve, flat_relaxation, twin, headroom,
-                              brief_textbook, textbook, regaining, loading}) {
+    for (const Stage stage : {given_curve, given_relaxation, no_load_curve, loaded_curve, flat_relaxation, twin,
+                              headroom, brief_textbook, textbook, regaining, loading}) {
       jobs.emplace_back([this, stage](Channel& own) { return search_ahead(own, stage); });
     }
     // The last may wait for the others, and must see their ends in the same turn.
@@ -545,6 +545,7 @@ class BaseCase {
       co_return true;
     }
     const Candidate loaded = co_await in_turn(no_load_curve, unloaded);
+    has_shown_nose_ = !loaded.is_root() && loaded.reason != peer::REASON_UNDETERMINED;
     is_overwhelmed_ = !has_come_near_ && is_overwhelmed(unloaded, loaded);
     // Near the whole load it takes both curves to show that, and no opposed plants.
     has_collapsed_ = ends_steeply(loaded) &&
@@ -605,6 +606,11 @@ class BaseCase {
     if (origin_ && !is_tangled_) {
       consider(co_await in_turn(brief_textbook, plain_start(), has_usual_plain_start()));
       needs_longer = !has_collapsed_ && !best_.is_sound() && coordinator_.exchanges() >= coordinator_.budget();
+      // What is left would outlast the cycle between distant centers, and turn an emergency into a snapshot that is
+      // late.
+      if (!has_few_ties() && has_shown_nose_ && !best_.is_root() && !coordinator_.lower_root() && !must_restart()) {
+        give_up_hope();
+      }
     }
     if (origin_ && needs_longer) {
       consider(co_await in_turn(textbook, plain_start(), has_usual_plain_start()));
@@ -646,6 +652,7 @@ class BaseCase {
   bool was_warm_search_cut_short_ = false;
   bool has_come_near_ = false;      ///< On the curve from the given voltages. Then the one from no load proves nothing.
   bool has_ended_steeply_ = false;  ///< That curve.
+  bool has_shown_nose_ = false;     ///< On the curve from no load.
   bool is_overwhelmed_ = false;
   bool has_collapsed_ = false;
   bool has_run_out_ = false;  ///< The headroom ends before the network gives way.
