@@ -92,6 +92,20 @@ Matrix by_magnitudes(Matrix by_logarithms, std::span<const double> boundary) {
   return by_logarithms;
 }
 
+/// With no load, a matrix is symmetric once its reactive rows have changed their sign. Most of what flows add is not.
+Matrix without_flows(const Matrix& loaded) {
+  Matrix guess = loaded;
+  for (int row = 0; row < loaded.rows(); ++row) {
+    double by_angles = 0;
+    for (int column = 0; column < loaded.rows(); ++column) {
+      guess[row][column] = (loaded[row][column] + ((row + column) % 2 == 0 ? 1 : -1) * loaded[column][row]) / 2;
+      by_angles += column % 2 == 0 ? guess[row][column] : 0;
+    }
+    guess[row][row / 2 * 2] -= by_angles;
+  }
+  return guess;
+}
+
 Matrix with_difference(const Matrix& from, const peer::Jacobian& difference) {
   Matrix sum = unpack(difference, from.rows() / 2);
   std::transform(from[0], from[from.rows()], sum[0], sum[0], std::plus{});
@@ -136,13 +150,13 @@ std::optional<BlendEnds> plain_ends_of(const Interior& area) {
 peer::BlendEnds told_ends(const BlendEnds& ends, const Matrix& known) {
   peer::BlendEnds told;
   *told.mutable_loaded() = rough_difference(known, ends.loaded);
-  *told.mutable_unloaded() = rough_difference(with_difference(known, told.loaded()), ends.unloaded);
+  *told.mutable_unloaded() = rough_difference(without_flows(with_difference(known, told.loaded())), ends.unloaded);
   return told;
 }
 
 BlendEnds ends_in(const peer::BlendEnds& told, const Matrix& known) {
   Matrix loaded = with_difference(known, told.loaded());
-  return {with_difference(loaded, told.unloaded()), std::move(loaded)};
+  return {with_difference(without_flows(loaded), told.unloaded()), std::move(loaded)};
 }
 
 std::vector<Pair> rises_by_capacitors(const Interior& area) {
