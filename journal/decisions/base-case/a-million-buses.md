@@ -44,6 +44,7 @@ MB into the combiner, in one snapshot. `quarter` is `hundred` with 25 areas.
 |---|--:|--:|--:|
 | The brief test: its exchange | 10.1 to 2.3 | 13.0 to 4.1 | 1.30 to 0.30 |
 | … and the combiner's CPU time for it, ms | 410 to 135 | 650 to 190 | 33 to 8 |
+| The unloaded end predicted by the loaded one's symmetric part | 2.2 to 1.8 | 3.7 to 3.2 | 0.25 to 0.22 |
 | The first Jacobians as changes from the last snapshot's equivalents | 3.6 to 1.7 | 4.1 to 1.8 | |
 | Later ones likewise | 0.51 to 0.41 | 3.5 to 1.6 | |
 | Flows rounded as an outage's are: each later exchange | | 0.49 to 0.13 | |

@@ -34,6 +34,15 @@ Their mean exchanges fell from 25 to 22, 60 to 33, 16 to 14, 120 to 79 and 57 to
 **Why not a dozen.** A ladder of six shares in each exchange refuses in 6 to 13, by an earlier prototype, but only by leaving out relaxation and the flat start. Each of those takes 11 to 20 exchanges in a row, after
 two or three for its start, and the method promises both. So the ladder would save nothing while they stay, and was not built.
 
+**Starts that are shared.** The minor island still took 41 exchanges, though its searches had ended at 27. A trace showed why: each made its start again in its turn, the curve
+that follows the one from no load never ran ahead, and Newton's method ran twice since an unused flat start was missing. With those mended it takes 24, and no verdict
+differs in 1,650 random base cases. Their mean fell by only 1 to 3%, since pivoting rules it. A large refusal gains 4 exchanges.
+
+**A plain overload was `late`.** With all load and generation times 1.3, `stitched-62k` took 144 exchanges and 267 MB, and `west-10k` at 1.5 took 161. Their noses lie inside an area,
+so the X-nodes show no steep curve, and the long Newton and the pivoting ran: 85 exchanges, and most of the bytes. Leaving them out would switch a guard off by size.
+So they still run, but the deadline may end them once the curve from no load has turned, no plants are opposed and no root has been met. The snapshot is refused either way, and now
+it names suspects. With few ties the old rule stays, since there the last resorts do solve kept cases.
+
 **What stands in the way.**
 
 - A network with opposed plants still takes up to 700 exchanges. In the random ones, which are full of series capacitors, one base case in ten takes over 65. None of the large studies has such plants.
