@@ -130,6 +130,7 @@
 - [Messages among many centers](network/messages-among-many-centers.md): What did 120 centers spend on messages and connections, and why do all replicas still connect? *Partly superseded.*
 - [One pace for all connections](network/one-pace-for-all-connections.md): Why did 189 kB take 363 ms on an idle link?
 - [The transport between replicas](network/transport-between-replicas.md): What carries the messages, and at what cost?
+- [What 300 members showed on real machines](network/what-300-members-showed.md): Why was the second snapshot refused on idle machines, and why did a few centers always get their equivalents seconds late?
 
 ## Results
 

@@ -329,8 +329,8 @@ bool Calls::probe_due(const Running& call, const Leg& leg, bool closely) {
   const Duration age = now - leg.sent_at;
   Duration period = std::max(least, liveness_.probe_period(age));
   // All centers wait for the same few. And where there is no sibling to turn to, a probe finds only a lost request.
-  if (context_.has_many_centers() &&
-      (call.call_kind == CallKind::waiting || context_.membership.at(call.center).replicas == 1)) {
+  if (context_.has_many_centers() && ((call.call_kind == CallKind::waiting && !call.is_due_soon) ||
+                                      context_.membership.at(call.center).replicas == 1)) {
     const Duration thinned = period * std::ssize(context_.membership.centers) / few_centers;
     period = std::max(period, std::min(thinned, context_.deadline / least_probes_in_a_deadline));
   }

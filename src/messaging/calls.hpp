@@ -34,7 +34,8 @@ class Calls {
     /// If this replica is not trusted, every caller turns to the same next one. Unset, replicas take turns.
     std::optional<std::uint32_t> preferred;
     CallKind call_kind = CallKind::waiting;
-    bool is_poll = false;  ///< It asks what the preferred replica knows, which that can say though it steps aside.
+    bool is_poll = false;      ///< It asks what the preferred replica knows, which that can say though it steps aside.
+    bool is_due_soon = false;  ///< It waits for other work, but only briefly, so its probes do not thin out.
     center::Request request;
     std::function<void(const Result&)> done;
     /// A replica has lost what the request needs, and no other can serve it.

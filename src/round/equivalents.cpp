@@ -148,6 +148,7 @@ Calls::Call Equivalents::call_to_delegate(CenterId delegate) {
                        }
                      }
                    }};
+  call.is_due_soon = solve_.host.peers.reaches_far();
   call.request.mutable_common()->mutable_members_equivalents();
   return call;
 }
@@ -178,6 +179,8 @@ Calls::Call Equivalents::call_to(ReplicaId holder, CenterId author) {
   call.request.mutable_common()->mutable_equivalent()->set_center(raw(author));
   const SolveHost& host = solve_.host;
   const bool is_far = holder.center == host.self.center ? host.liveness.siblings_far() : host.peers.reaches_far();
+  // All equivalents come at once, so some connection loses several packets in a row, and then stalls for seconds.
+  call.is_due_soon = is_far;
   if (const auto last = earlier(author); last && is_far) {
     call.request.mutable_common()->mutable_equivalent()->set_known_jacobian(last->jacobian().id());
   }

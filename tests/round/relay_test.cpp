@@ -85,6 +85,29 @@ TEST(RelayTree, SurvivesTheLossOfAReplicaThatIsAskedToRelay) {
   }
 }
 
+TEST(Equivalents, AmongManyCentersGoRoundAStalledConnectionWithinASecond) {
+  Federation federation(1, {.centers = 52, .buses = 520, .outages = 52, .ties_per_center = 2, .deadline = 60s});
+  simulation::World& world = federation.world();
+  world.conditions().between_centers = {19ms, 21ms};
+  std::optional<Duration> stalled_at;
+  std::optional<Duration> came_at;
+  const auto asks = [](ReplicaId, ReplicaId, const peer::RoundMessage& sent) {
+    return sent.request().has_equivalent();
+  };
+  federation.on_first(asks, [&](ReplicaId asker, ReplicaId source, const auto&) {
+    stalled_at = world.elapsed();
+    federation.peers().drop_if([&, asker, source](ReplicaId from, ReplicaId to, const wire::PeerEnvelope& envelope) {
+      const bool is_stalled = from == source && to == asker;
+      if (!is_stalled && from.center == source.center && to == asker && envelope.round().response().has_equivalent()) {
+        came_at = came_at.value_or(world.elapsed());
+      }
+      return is_stalled && !came_at;
+    });
+  });
+  federation.publish(1);
+  EXPECT_LT(ms(came_at.value() - stalled_at.value()), 1000);
+}
+
 TEST(Equivalents, GoAsChangesOnlyToReplicasThatHaveTheLast) {
   Federation federation(1, many_ties());
   spread_out(federation);
