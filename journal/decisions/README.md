@@ -70,6 +70,7 @@
 - [Weak spots without contagion](fast-path/weak-spots-without-contagion.md): How does one village stop slowing 3,000 outages, and when should the lanes give up?
 - [Weighing each dip](fast-path/weighing-each-dip.md): When may a shallow dip pass, and how does that not depend on which replica answers?
 - [What each outage costs each area](fast-path/what-a-pair-costs.md): What is left beside the sweeps, in time and in bytes?
+- [What the lanes wait for](fast-path/what-the-lanes-wait-for.md): The fast path's profile is flat in every long list. What could still be taken off it, and why not a new design?
 
 ## Files
 

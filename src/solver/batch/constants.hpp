@@ -22,6 +22,8 @@ inline constexpr double calm_growth = 0.1;
 inline constexpr double calm_across = 0.09;
 /// A case that the base factors solve in so many iterations has bent little, and has turned no line far.
 inline constexpr int straight_iterations = 4;
+/// No step takes a residual, or an outage's curvature, from this to the tolerance.
+inline constexpr double draft_residual_pu = 3e-3;
 /// A weak case is rounded this much more finely.
 inline constexpr double weak_fineness = 8;
 /// Switching all regulators together is quick, but can cycle. After this many rounds, only the worst one switches.

@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "solver/algebra/reversed_modes.hpp"
+#include "solver/algebra/wide_loops.hpp"
 #include "solver/controls/reactive_limits.hpp"
 #include "solver/sort_unique.hpp"
 
@@ -460,8 +461,7 @@ double Correction::capacitor_share() {
   double product = 0;
   for (int column = 0; column < weights.rows(); ++column) {
     const double weight = weights[column][0];
-    std::ranges::transform(across, contrary_steps(model_, cuts_, responses_[column]), across.begin(),
-                           [weight](double sum, double step) { return sum + weight * step; });
+    add_contrary_steps(model_, cuts_, responses_[column], weight, across);
     for (const Cut& cut : cuts_) {
       product += weight * cut.base_flow * responses_[column][cut.near_place + raw(cut.row) % 2];
     }
@@ -546,17 +546,18 @@ void Correction::respond(const LinearLanes& linear, int lane, std::vector<Side>&
   add_weights(lane, sides);
 }
 
-std::vector<double> contrary_steps(const LinearModel& model, std::span<const Correction::Cut> cuts,
-                                   const float* response) {
-  const float* across = model.across_contrary_lines(response);
-  std::vector<double> steps(across, across + model.tables().contrary_lines.rows());
+void add_contrary_steps(const LinearModel& model, std::span<const Correction::Cut> cuts, const float* response,
+                        double weight, std::span<double> steps) {
+  run_wide([&] {
+    std::transform(steps.begin(), steps.end(), model.across_contrary_lines(response), steps.begin(),
+                   [weight](double sum, float step) { return sum + weight * step; });
+  });
   for (const Correction::Cut& cut : cuts) {
-    for (int part = 0; cut.contrary != nullptr && part < 2; ++part) {
+    for (int part = 0; cut.contrary != nullptr && cut.contrary->row < std::ssize(steps) && part < 2; ++part) {
       steps[cut.contrary->row + part] -=
-          cut.contrary->weight * (response[cut.near_place + part] - response[cut.far_place + part]);
+          weight * cut.contrary->weight * (response[cut.near_place + part] - response[cut.far_place + part]);
     }
   }
-  return steps;
 }
 
 }  // namespace tieline::solver

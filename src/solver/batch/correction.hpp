@@ -170,8 +170,8 @@ class Correction {
   double dense_work_ = 0;
 };
 
-/// The rows of ContraryLines::measure for a response, without the lines that are cut.
-std::vector<double> contrary_steps(const LinearModel& model, std::span<const Correction::Cut> cuts,
-                                   const float* response);
+/// Adds `weight` times the first rows of ContraryLines::measure for a response, without the lines that are cut.
+void add_contrary_steps(const LinearModel& model, std::span<const Correction::Cut> cuts, const float* response,
+                        double weight, std::span<double> steps);
 
 }  // namespace tieline::solver

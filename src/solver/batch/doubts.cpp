@@ -50,14 +50,27 @@ Correction::Cut holding(const LinearModel& model, int position) {
           .response = model.responses({&row, 1}).front()};
 }
 
-std::vector<int> lines_with_no_calm_end(const Tables& tables, const EquationLanes& equations) {
-  const auto is_calm = [&](Node node) {
-    return node < tables.bus_count && equations.was_disturbed[tables.evaluation.equation_of[node]] == 0;
-  };
+/// Those with no calm end, across which some lane has moved about far enough for a twist.
+std::vector<int> strained_lines(const Tables& tables, const Voltages& voltages, const EquationLanes& equations) {
+  constexpr auto least = static_cast<float>(0.8 * far_across_resistance_rad * far_across_resistance_rad);
+  const int width = voltages.changes.width();
   std::vector<int> lines;
-  for (int index = 0; const Line& line : tables.base.network.lines) {
-    if (!is_calm(line.from) && !is_calm(line.to)) {
-      lines.push_back(index);
+  for (int index = 0; const auto& [from, to] : tables.evaluation.line_ends) {
+    const auto is_calm = [&](int equation) {
+      return equation < tables.bus_count && equations.was_disturbed[equation] == 0;
+    };
+    if (!is_calm(from) && !is_calm(to)) {
+      const float* near = voltages.changes.row(tables.evaluation.equations[from].arrival);
+      const float* far = voltages.changes.row(tables.evaluation.equations[to].arrival);
+      bool is_strained = false;
+      for (int lane = 0; lane < width; ++lane) {
+        const std::complex<float> voltage(1 + near[lane], near[width + lane]);
+        const std::complex<float> across(far[lane] - near[lane], far[width + lane] - near[width + lane]);
+        is_strained |= std::norm(across) > least * std::norm(voltage);
+      }
+      if (is_strained) {
+        lines.push_back(index);
+      }
     }
     ++index;
   }
@@ -172,11 +185,11 @@ bool Doubts::twists_a_resistive_line(const LaneCase& each) {
   if (each.iterations <= batch::straight_iterations) {
     return false;
   }
-  if (!disturbed_lines_) {
-    disturbed_lines_ = lines_with_no_calm_end(tables_, equations_);
+  if (!strained_lines_) {
+    strained_lines_ = strained_lines(tables_, voltages_, equations_);
   }
   const auto turn_of = [&](Node node) { return voltages_.ratio(tables_.evaluation.arrival_of[node], each.last_lane); };
-  return std::ranges::any_of(*disturbed_lines_, [&](int index) {
+  return std::ranges::any_of(*strained_lines_, [&](int index) {
     const Line& line = area_.base->network.lines[index];
     const Complex twist = turn_of(line.from) * std::conj(turn_of(line.to));
     return std::abs(twist.imag()) > far_across_resistance_rad * twist.real() && line.live &&

@@ -37,7 +37,7 @@ class Doubts {
   const LinearModel& model_;
   const Voltages& voltages_;
   const EquationLanes& equations_;
-  std::optional<std::vector<int>> disturbed_lines_;  ///< Those with no calm end.
+  std::optional<std::vector<int>> strained_lines_;
 };
 
 }  // namespace tieline::solver

@@ -16,7 +16,7 @@
 HWY_BEFORE_NAMESPACE();
 namespace tieline::solver::HWY_NAMESPACE {
 
-/// A sweep takes the calm buses. The others, the groups and the X-nodes follow in double precision.
+/// A sweep takes the calm buses. The others, the groups and the X-nodes are in double precision.
 template <int Width>
 class Evaluation {
   using Real = Pack<double, Width>;
@@ -28,17 +28,14 @@ class Evaluation {
                        LinearLanes& linear) {
     Evaluation evaluation(tables, voltages, equations, linear);
     evaluation.round_x_nodes();
-    std::vector<int> disturbed = evaluation.altered_or_tied();
+    const std::vector<int> barred = evaluation.altered_or_tied();
     const Origin from =
         std::exchange(voltages.origin, voltages.origin == Origin::base ? Origin::rounded : Origin::exact);
     const auto sweep = equations.state_weights != nullptr
-                           ? (from == Origin::base ? Sweep<Width, false, true>::run : Sweep<Width, true, true>::run)
-                           : (from == Origin::base ? Sweep<Width, false, false>::run : Sweep<Width, true, false>::run);
-    const auto remainder = sweep(tables, moving, from, voltages, equations, evaluation.sides_, disturbed);
-    for (const int index : disturbed) {
-      equations.was_disturbed[index] = 1;
-      evaluation.balance(index);
-    }
+                           ? (from == Origin::base ? sweep_with<false, true> : sweep_with<true, true>)
+                           : (from == Origin::base ? sweep_with<false, false> : sweep_with<true, false>);
+    const auto remainder =
+        sweep(tables, moving, from, voltages, equations, evaluation.sides_, barred.data(), evaluation);
     evaluation.regulate_groups();
     for (int tie = 0; tie < tables.tie_count(); ++tie) {
       evaluation.mismatch_at(tables.bus_count + tie).store(equations.flows.data(), tie);
@@ -50,7 +47,18 @@ class Evaluation {
     return evaluation.sides_.result(remainder);
   }
 
+  /// For the equations that a sweep leaves.
+  HWY_NOINLINE void operator()(std::span<const int> disturbed) {
+    for (const int index : disturbed) {
+      equations_.was_disturbed[index] = 1;
+      balance(index);
+    }
+  }
+
  private:
+  template <bool HasRests, bool Measures>
+  static constexpr auto sweep_with = Sweep<Width, HasRests, Measures>::template run<Evaluation>;
+
   HWY_INLINE Evaluation(const Tables& tables, Voltages& voltages, EquationLanes& equations, LinearLanes& linear)
       : sides_(tables, voltages, equations, linear),
         powers_(tables, voltages, equations),
@@ -85,16 +93,18 @@ class Evaluation {
   }
 
   HWY_INLINE void balance(int index) {
-    const auto [position, arrival] = tables_.evaluation.equations[index];
+    const SweepTables::Equation& equation = tables_.sweep.equations[index];
+    const int position = equation.position;
     Phasor mismatch = mismatch_at(index);
     if (const int member = tables_.groups.member_at[position]; member >= 0) {
       std::exchange(mismatch.y, Real::all(0)).store(equations_.drawn.data() + member * Width);
     } else if (const int plant = tables_.plant_at[position]; plant >= 0 && !tables_.regulators[plant].is_group) {
       const Tables::Regulator& regulator = tables_.regulators[plant];
-      mismatch.y = sides_.regulate(plant, powers_.voltage_at(arrival).norm().sqrt() - regulator.set_point,
+      mismatch.y = sides_.regulate(plant, equation.tie_gain,
+                                   powers_.voltage_at(equation.arrival).norm().sqrt() - regulator.set_point,
                                    mismatch.y - regulator.base_q);
     }
-    sides_.put(position, Twin<float, Width>::from(mismatch));
+    sides_.put(position, equation.tie_gain, Twin<float, Width>::from(mismatch));
   }
 
   /// The second equations of their members and controllers, which have been left at zero.
@@ -103,12 +113,12 @@ class Evaluation {
     for (int index = 0; const GroupTables::Entry& entry : tables_.groups.entries) {
       const auto [above, output] = groups.share(index++);
       const int plant = tables_.plant_at[entry.position];
-      sides_.put_reactive(entry.position,
-                          Single::from(sides_.regulate(plant, above, output - tables_.regulators[plant].base_q)));
+      sides_.put_reactive(entry.position, Single::from(sides_.regulate(plant, tables_.tie_gains[entry.position], above,
+                                                                       output - tables_.regulators[plant].base_q)));
       for (int member = entry.first_member; member < entry.end_member; ++member) {
         const int position = tables_.groups.members[member].position;
         const Single mismatch = Single::from(Real::load(equations_.drawn.data() + member * Width));
-        sides_.count(position, mismatch, Single::all(0));
+        sides_.count(tables_.tie_gains[position], mismatch, Single::all(0));
         sides_.put_reactive(position, mismatch);
       }
     }

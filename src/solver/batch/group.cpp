@@ -163,6 +163,13 @@ class Group {
     });
   }
 
+  /// Otherwise its next evaluation needs no double precision.
+  [[nodiscard]] bool may_end_next(int lane) const {
+    const LaneCase& each = *cases_[lane];
+    const double first_pu = each.last_group == nullptr ? each.curvature.size_pu() : 0;
+    return moving_[lane] != 0 && (iteration_ > 0 ? best_[lane] : first_pu) < batch::draft_residual_pu;
+  }
+
   /// Takes the step, and gives the worst residual of each lane that is moving.
   PerLane<double> evaluate(bool notes_curvature) {
     if (notes_curvature) {
@@ -171,7 +178,8 @@ class Group {
     for (int lane = 0; lane < count(); ++lane) {
       const double fineness = cases_[lane]->weakness.is_notable() ? batch::weak_fineness : 1;
       const bool has_failed = moving_[lane] == 0 && !cases_[lane]->residual_pu;
-      equations_.fineness[lane] = has_failed || is_ladder() ? 0 : static_cast<float>(fineness * grid_.largest_weight());
+      const bool is_rough = has_failed || is_ladder() || (is_owner() && !may_end_next(lane));
+      equations_.fineness[lane] = is_rough ? 0 : static_cast<float>(fineness * grid_.largest_weight());
     }
     const Residuals inside = kernels_.evaluate(tables_, moving_, voltages_, equations_, linear_);
     if (notes_curvature) {
@@ -240,7 +248,7 @@ class Group {
         }
       }
       const int passes = each.weakness.is_notable() ? batch::most_passes : each.least_passes;
-      if (residual < batch::sweep_tolerance_pu && !may_be_far_out(lane, residual) &&
+      if (residual < batch::sweep_tolerance_pu && equations_.fineness[lane] > 0 && !may_be_far_out(lane, residual) &&
           (residual < batch::weak_aim_pu || ++passes_[lane] >= passes)) {
         each.residual_pu = residual;
         moving_[lane] = 0;

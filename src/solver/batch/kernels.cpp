@@ -117,8 +117,11 @@ struct Loops {
   static void predict(const Tables& tables, const Voltages* from, LinearLanes& linear) {
     const float* steps = linear.steps.data();
     for (int plant = 0; plant < std::ssize(tables.regulators); ++plant) {
+      const Tables::Sensitivity* last = &tables.outputs.entries.back();
       Single change = Single::all(0);
       for (const Tables::Sensitivity& entry : tables.outputs[plant]) {
+        constexpr int ahead = 16;
+        Step::prefetch(steps, (last - &entry < ahead ? *last : (&entry)[ahead]).position);
         const Step step = Step::load(steps, entry.position);
         change = change + step.x * entry.by_angle + step.y * entry.by_magnitude;
       }

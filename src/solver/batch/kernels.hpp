@@ -137,7 +137,6 @@ struct EquationLanes {
 
   LaneArray<float, 1> in_base_mode;  ///< By regulator: 1, or 0 where the lane's correction answers for it.
   std::vector<Patch> patches;        ///< In order of equation, and then one that is past them all.
-  std::span<const float> tie_gains;  ///< See Kernels::tie_gains.
   PerLane<double> slacks{};
   LaneArray<double, 2> x_nodes;              ///< Their voltages, which the caller sets.
   LaneArray<double, 2> flows;                ///< Into each half tie, at its X-node.

@@ -3,24 +3,9 @@
 #include <algorithm>
 #include <numeric>
 
-#include "base/spare_threads.hpp"
 #include "solver/batch/batches.hpp"
 
 namespace tieline::solver {
-namespace {
-
-std::vector<float> tie_gains_of(const Tables& tables) {
-  std::vector<float> largest(tables.bus_count);
-  std::mutex mutex;
-  for_each_block(2 * tables.tie_count(), 8 * most_lanes, [&](int first, int rows) {
-    const std::vector<float> gains = kernels_for(most_lanes).tie_gains(tables, first, first + rows);
-    const std::scoped_lock lock(mutex);
-    std::ranges::transform(gains, largest, largest.begin(), std::ranges::max);
-  });
-  return largest;
-}
-
-}  // namespace
 
 LaneArea::LaneArea(const Schedule& schedule, std::shared_ptr<const Settled> area)
     : settled(std::move(area)),
@@ -28,7 +13,6 @@ LaneArea::LaneArea(const Schedule& schedule, std::shared_ptr<const Settled> area
       tables(schedule, *base),
       live_ties(solver::live_ties(base->network)),
       prediction(base->part, base->kink.flows, base->state.slack),
-      tie_gains(tie_gains_of(tables)),
       held(tables, live_ties, nullptr, ends_of_half_ties()),
       pieces(*base) {
   for (const int tie : live_ties) {

@@ -43,8 +43,7 @@ class LaneArea {
   std::vector<double> base_flows_pu;       ///< P and Q into each, at its X-node.
   std::vector<OutputRange> quiet_outputs;  ///< By regulator: see Regulator::quiet_move.
   const Prediction prediction;
-  const std::vector<float> tie_gains;  ///< See Kernels::tie_gains.
-  const LinearModel held;              ///< For other centers' outages, as is the next.
+  const LinearModel held;  ///< For other centers' outages, as is the next.
   const TiedPieces pieces;
   mutable PlantResponseCache plant_responses;
   mutable AnsweredQuestions answered{tables.bus_count, tables.tie_count()};

@@ -158,7 +158,7 @@ class LaterBound::Proof {
     const double mismatch_pu = 2 * (rise * std::abs(q) + most_rise * std::abs(more_q));
     of_switches_.largest =
         std::max(of_switches_.largest, mismatch_pu / tables_.impedance.tolerated_share(regulator.bus));
-    of_switches_.pending += mismatch_pu * area_.tie_gains[regulator.position];
+    of_switches_.pending += mismatch_pu * area_.tables.tie_gains[regulator.position];
   }
 
   /// A member may have reached or left a limit. Its part of the push, and of what a compensator makes at a limit, is
@@ -173,7 +173,7 @@ class LaterBound::Proof {
     double gains = 0;
     for (const GroupMember& member : group.members) {
       mismatch_pu += 2 * compensator_term(tables_.base, member) * std::abs(step_at(member.bus).real());
-      gains += area_.tie_gains[area_.position_of(member.bus)];
+      gains += area_.tables.tie_gains[area_.position_of(member.bus)];
     }
     of_switches_.largest = std::max(of_switches_.largest, mismatch_pu * bound_.strictness_[controller.bus]);
     of_switches_.pending += mismatch_pu * gains;
@@ -242,7 +242,7 @@ void LaterBound::add_groups() {
                           (group.slope != 0 ? 2 : 1);
     Effects<double>& by_push = by_push_.emplace_back();
     for (const GroupMember& member : group.members) {
-      const double gain = area_.tie_gains[area_.position_of(member.bus)] * (compensators > 0 ? 3 : 1);
+      const double gain = area_.tables.tie_gains[area_.position_of(member.bus)] * (compensators > 0 ? 3 : 1);
       const double stiffness_pu = std::clamp(
           std::abs(tables.equations[tables.evaluation.equation_of[member.bus]].admittance), 1.0, stiffest_member_pu);
       strictness_[member.bus] = pooled;
@@ -255,7 +255,7 @@ void LaterBound::add_groups() {
       const Tables::Regulator& regulator = tables.regulators[tables.plant_at[area_.position_of(group.controller)]];
       const double term = regulator.stiffness * base.state.vm[group.regulated] / 2;
       group_terms_[group.regulated].largest += 2 * term * strictness;
-      group_terms_[group.regulated].pending += term * area_.tie_gains[regulator.position];
+      group_terms_[group.regulated].pending += term * area_.tables.tie_gains[regulator.position];
     }
   }
 }
@@ -301,7 +301,7 @@ void LaterBound::add_lines() {
       const double term = mutual / 2 * strictness_[bus];
       state_weights_.by_across[entry] += static_cast<float>(term * d_by_across * d_by_across);
       terms.weights.largest = std::max(terms.weights.largest, static_cast<float>(term * degrees[bus]));
-      terms.weights.pending += static_cast<float>(mutual / 2 * area_.tie_gains[area_.position_of(bus)]);
+      terms.weights.pending += static_cast<float>(mutual / 2 * area_.tables.tie_gains[area_.position_of(bus)]);
     };
     add_end(line.from, entries->from_by_to);
     if (line.to < tables.bus_count) {
@@ -329,7 +329,7 @@ void LaterBound::add_buses() {
     const auto [position, arrival] = tables.evaluation.equations[equation];
     const Node bus = tables.solves.node_at[position];
     const double strictness = strictness_[bus];
-    const double gain = area_.tie_gains[position];
+    const double gain = area_.tables.tie_gains[position];
     double share = 0;
     for (const Tables::Share& each : tables.shares[equation]) {
       share += each.weight;
@@ -360,9 +360,9 @@ std::vector<LaterBound::Bent> LaterBound::bent_toward(double sign) const {
   for (const auto& [distance, weight, bus] : slack_bends(*area_.base, sign)) {
     const Effects<double> before = sums.back().slopes;
     by_bus[bus] += weight * strictness_[bus];
-    sums.push_back(
-        {distance,
-         {std::max(before.largest, by_bus[bus]), before.pending + weight * area_.tie_gains[area_.position_of(bus)]}});
+    sums.push_back({distance,
+                    {std::max(before.largest, by_bus[bus]),
+                     before.pending + weight * area_.tables.tie_gains[area_.position_of(bus)]}});
   }
   return sums;
 }

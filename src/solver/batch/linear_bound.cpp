@@ -66,7 +66,7 @@ LinearBound::LinearBound(const LaneArea& area)
   for (int row = 0; row < exact.rows(); ++row) {
     *std::copy_n(exact[row], exact.columns(), flows_[row]) = base.kink.flows.empty() ? 0 : base.kink.flows[row];
   }
-  const RemainderForm form(area.tables, area.tie_gains);
+  const RemainderForm form(area.tables, area.tables.tie_gains);
   slack_ = form.slack;
   sort_close_limits(form, find_responses(form));
   measure_base_solution();

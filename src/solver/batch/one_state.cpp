@@ -53,6 +53,16 @@ double rounding_of(const Tables& tables, int plant, const float* response, std::
   return rounding * sum;
 }
 
+Matrix transposed(View<const double> matrix) {
+  Matrix turned(matrix.columns, matrix.rows);
+  for (int row = 0; row < matrix.rows; ++row) {
+    for (int column = 0; column < matrix.columns; ++column) {
+      turned[column][row] = matrix[row][column];
+    }
+  }
+  return turned;
+}
+
 /// What is left of a matrix once its first `count` unknowns have been eliminated by its first rows.
 Matrix schur_complement(const Matrix& whole, int count) {
   Matrix first(count, count);
@@ -135,14 +145,13 @@ class OwnPorts {
     }
   }
 
-  /// A row for each of ContraryLines::measure.
-  void write_contrary_steps(View<double> steps) const {
-    for (int column = 0; column < count(); ++column) {
-      const std::vector<double> across = contrary_steps(model_, cuts_, responses_[column]);
-      for (int row = 0; row < steps.rows; ++row) {
-        steps[row][column] = across[row];
-      }
+  /// A row for each input, and a column for each of ContraryLines::measure.
+  [[nodiscard]] Matrix contrary_steps() const {
+    Matrix steps(count(), model_.tables().contrary_lines.rows());
+    for (int row = 0; row < count(); ++row) {
+      add_contrary_steps(model_, cuts_, responses_[row], 1, {steps[row], steps[row + 1]});
     }
+    return steps;
   }
 
   /// Of the owner's X-nodes and the slack, which have these places in a response.
@@ -406,24 +415,31 @@ bool lean_on_contrary_lines(const LinearModel& model, std::span<const Correction
                             std::span<const int> plants, std::span<const double> capacitor_doubts) {
   const ContraryLines& lines = model.tables().contrary_lines;
   const OwnPorts ports(model, cuts, {}, plants);
-  Matrix whole(ports.count() + lines.rows(), ports.count());
+  const int fixed = ports.fixed_count();
+  const int count = ports.count() - fixed;
+  // The rows below the form pick the fixed inputs, so what is left of them is how those follow the plants.
+  Matrix whole(ports.count() + fixed, ports.count());
   ports.write_own_outputs(whole.view());
-  ports.write_contrary_steps(whole.view().part(ports.count(), 0, lines.rows(), ports.count()));
-  const Matrix rest = schur_complement(whole, ports.fixed_count());
-
-  const int count = rest.columns();
+  for (int input = 0; input < fixed; ++input) {
+    whole[ports.count() + input][input] = 1;
+  }
+  const Matrix rest = schur_complement(whole, fixed);
   Matrix form(count, count);
   std::copy(rest[0], rest[count], form[0]);
-  Matrix doubts(lines.rows(), count);
-  Matrix turned(count, lines.rows());
+
+  Matrix steps = ports.contrary_steps();
+  const View<double> doubts = steps.view().part(fixed, 0, count, lines.rows());
+  multiply_add(doubts, 1, transposed(rest.view().part(count, 0, fixed, count)).view(),
+               steps.view().part(0, 0, fixed, lines.rows()));
   for (int plant = 0; plant < count; ++plant) {
-    const double by_capacitor = std::sqrt(capacitor_doubts[plant]);
-    for (int row = 0; row < lines.rows(); ++row) {
-      const double scale = row < lines.capacitor_rows() ? by_capacitor : std::sqrt(batch::resistive_doubt);
-      doubts[row][plant] = turned[plant][row] = scale * rest[count + row][plant];
-    }
+    const auto scale = [row = doubts[plant]](int first, int end, double doubt) {
+      std::transform(row + first, row + end, row + first,
+                     [root = std::sqrt(doubt)](double step) { return root * step; });
+    };
+    scale(0, lines.capacitor_rows(), capacitor_doubts[plant]);
+    scale(lines.capacitor_rows(), lines.rows(), batch::resistive_doubt);
   }
-  multiply_add(form.view(), -1, turned.view(), doubts.view());
+  multiply_add(form.view(), -1, doubts, transposed(doubts).view());
   return !is_positive_definite(form);
 }
 

@@ -55,7 +55,6 @@ std::vector<Patch> patches_of(const LaneArea& area, std::span<LaneCase* const> c
 EquationLanes overlay(const LaneArea& area, std::span<LaneCase* const> cases) {
   EquationLanes equations(area.tables, width_for(cases.size()));
   equations.patches = patches_of(area, cases);
-  equations.tie_gains = area.tie_gains;
   equations.in_base_mode.fill(1);
   for (int lane = 0; lane < std::ssize(cases); ++lane) {
     cases[lane]->correction.mark(equations, lane, 0);

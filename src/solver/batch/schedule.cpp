@@ -12,7 +12,6 @@ namespace {
 
 // The pattern's pivots are in postorder, so a run of them is a neighbourhood.
 constexpr int pivots_in_a_run = 256;
-constexpr int pivots_in_a_stage = 64;
 
 /// By node. A snapshot may start any unit, and give any DC terminal a setpoint.
 std::vector<bool> find_stations(const grid::Grid& grid) {
@@ -98,6 +97,12 @@ SolveOrder::SolveOrder(const grid::Grid& grid, const Layout& layout)
   const Pattern& pattern = *layout.pattern;
   const std::vector<bool> in_trunk = find_trunk(grid, layout);
   trunk_start = static_cast<int>(std::ranges::count(in_trunk, false));
+  Run run{0, 0, trunk_start, trunk_start};
+  for (int first = 0; first < bus_count; first += pivots_in_a_run) {
+    const int size = std::min(pivots_in_a_run, bus_count - first);
+    const auto trunk = static_cast<int>(std::count(in_trunk.begin() + first, in_trunk.begin() + first + size, true));
+    run = runs.emplace_back(run.end_twig, run.end_twig + size - trunk, run.end_trunk, run.end_trunk + trunk);
+  }
   const std::vector<int> twins = find_twins(pattern, in_trunk);
   const std::vector<int> pivots = sorted_pivots(pattern, in_trunk, twins);
   for (const int pivot : pivots) {
@@ -163,6 +168,7 @@ EvaluationOrder::EvaluationOrder(const grid::Grid& grid, const Layout& layout, c
            static_cast<int>(std::ranges::lower_bound(adjacent[near], far) - adjacent[near].begin());
   };
   for (const auto& [from, to] : layout.edges) {
+    line_ends.emplace_back(equation_of[from], equation_of[to]);
     entries.push_back(from == to ? std::nullopt : std::optional(Entries{entry_of(from, to), entry_of(to, from)}));
   }
 }

@@ -25,11 +25,21 @@ struct SolveOrder {
     int lower = 0;
   };
 
+  /// The positions of a neighbourhood. Its ancestors are in it or in later ones, so a forward solve can take its twigs
+  /// and its part of the trunk together, while they are in the cache.
+  struct Run {
+    int first_twig = 0;
+    int end_twig = 0;
+    int first_trunk = 0;
+    int end_trunk = 0;
+  };
+
   SolveOrder(const grid::Grid& grid, const Layout& layout);
 
   int bus_count = 0;
   int node_count = 0;
   int trunk_start = 0;
+  std::vector<Run> runs;
   std::vector<Node> node_at;
   std::vector<int> position_of;
   std::vector<int> parents;  ///< By position; -1 for a root.
@@ -43,6 +53,8 @@ struct SolveOrder {
 /// For the AC equations. They are evaluated in *stages* of neighbouring buses. A bus *arrives*, and takes its step, in
 /// the first stage that needs its voltage. The X-nodes come last, in their own order.
 struct EvaluationOrder {
+  static constexpr int pivots_in_a_stage = 64;
+
   struct Balanced {
     int position = 0;
     int arrival = 0;
@@ -71,6 +83,7 @@ struct EvaluationOrder {
 
   std::vector<int> arrival_of;  ///< By node, as is the next.
   std::vector<int> equation_of;
+  std::vector<std::pair<int, int>> line_ends;   ///< By line: their equations.
   std::vector<std::optional<Entries>> entries;  ///< By line. A branch into itself has none.
 };
 

@@ -26,12 +26,9 @@ class Solves {
   static void forward(const Tables& tables, LinearLanes& linear) {
     const Solves solves(tables, linear.leaves_out_x_nodes);
     float* sides = linear.halfway.data();
-    for (int bus = 0, end = tables.bus_count; bus < end; ++bus) {
-      if (solves.is_twin_[bus] != 0) {
-        solves.eliminate_twins(bus++, sides);
-      } else {
-        solves.eliminate(bus, sides).store(sides, bus);
-      }
+    for (const SolveOrder::Run& run : tables.solves.runs) {
+      solves.eliminate_all(run.first_twig, run.end_twig, sides);
+      solves.eliminate_all(run.first_trunk, run.end_trunk, sides);
     }
   }
 
@@ -109,17 +106,24 @@ class Solves {
           break;
         }
         due[bus / word_bits] |= bit;
+        __builtin_prefetch(solves.starts_ + bus);
         Step{Single::all(0), Single::all(0)}.store(scratch, bus);
       }
       linear.scratch(side.position, side.part, side.lane) += side.value;
     }
+    std::vector<int> buses;
     for (int word = 0; word < std::ssize(due); ++word) {
       for (std::uint64_t bits = due[word]; bits != 0; bits &= bits - 1) {
-        const int bus = word * word_bits + std::countr_zero(bits);
-        const Step solved = solves.eliminate(bus, scratch);
-        const bool had_side = linear.has_side.empty() || std::exchange(linear.has_side[bus], 1) != 0;
-        (had_side ? solved + Step::load(halfway, bus) : solved).store(halfway, bus);
+        buses.push_back(word * word_bits + std::countr_zero(bits));
       }
+    }
+    for (std::size_t index = 0; index < buses.size(); ++index) {
+      constexpr std::size_t ahead = 6;
+      solves.prefetch_row(buses[std::min(index + ahead, buses.size() - 1)], halfway);
+      const int bus = buses[index];
+      const Step solved = solves.eliminate(bus, scratch);
+      const bool had_side = linear.has_side.empty() || std::exchange(linear.has_side[bus], 1) != 0;
+      (had_side ? solved + Step::load(halfway, bus) : solved).store(halfway, bus);
     }
     for (int x_node = tables.bus_count; x_node < tables.node_count; ++x_node) {
       (Step::load(scratch, x_node) + Step::load(halfway, x_node)).store(halfway, x_node);
@@ -168,6 +172,16 @@ class Solves {
             rest.y - known.x * block.q_by_angle - known.y * block.q_by_magnitude};
   }
 
+  HWY_INLINE void prefetch_row(int bus, const float* halfway) const {
+    constexpr int blocks_in_a_line = 4;
+    Step::prefetch(halfway, bus);
+    __builtin_prefetch(inverse_pivots_ + bus);
+    __builtin_prefetch(above_ + starts_[bus]);
+    for (int line = 0; line < 3; ++line) {
+      __builtin_prefetch(lowers_ + starts_[bus] + line * blocks_in_a_line);
+    }
+  }
+
   /// Takes a bus out of the sides above it, and gives its own result.
   HWY_INLINE Step eliminate(int bus, float* sides) const {
     const Step solved = times(inverse_pivots_[bus], Step::load(sides, bus));
@@ -188,6 +202,20 @@ class Solves {
     for (std::ptrdiff_t index = starts_[parent], end = ends_[parent]; index < end; ++index) {
       const int node = above_[index];
       less(less(Step::load(sides, node), *++below, first), lowers_[index], second).store(sides, node);
+    }
+  }
+
+  /// A bus reaches others of its run in no order, so the next run's sides come from memory meanwhile.
+  HWY_INLINE void eliminate_all(int first, int end, float* sides) const {
+    constexpr int sides_ahead = 160;
+    for (int bus = first; bus < end; ++bus) {
+      Step::prefetch(sides, bus + sides_ahead);
+      if (is_twin_[bus] != 0) {
+        Step::prefetch(sides, bus + sides_ahead + 1);
+        eliminate_twins(bus++, sides);
+      } else {
+        eliminate(bus, sides).store(sides, bus);
+      }
     }
   }
 

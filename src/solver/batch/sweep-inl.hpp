@@ -27,20 +27,24 @@ class Sides {
         sum_(largest_),
         tables_(&tables),
         in_base_mode_(equations.in_base_mode.data()),
-        tie_gains_(equations.tie_gains.data()),
         values_(linear.steps.data()),
         regulators_(voltages.regulators.data()) {}
 
   /// They replace the steps.
   [[nodiscard]] HWY_INLINE const float* steps() const { return values_; }
 
-  HWY_INLINE void count(int position, const Single& one, const Single& other) {
+  HWY_INLINE void count(float tie_gain, const Single& one, const Single& other) {
     largest_ = largest_.max(one.abs().max(other.abs()));
-    sum_ = sum_ + (one.abs() + other.abs()) * tie_gains_[position];
+    sum_ = sum_ + (one.abs() + other.abs()) * tie_gain;
   }
 
-  HWY_INLINE void put(int position, const Twin<float, Width>& mismatch) {
-    count(position, mismatch.x, mismatch.y);
+  HWY_INLINE void add(const Sides& other) {
+    largest_ = largest_.max(other.largest_);
+    sum_ = sum_ + other.sum_;
+  }
+
+  HWY_INLINE void put(int position, float tie_gain, const Twin<float, Width>& mismatch) {
+    count(tie_gain, mismatch.x, mismatch.y);
     Twin<float, Width>{-mismatch.x, -mismatch.y}.store(values_, position);
   }
 
@@ -50,7 +54,8 @@ class Sides {
 
   /// `q` counts from the plant's `base_q`. Gives the residual of its second equation.
   template <typename Value>
-  HWY_INLINE Pack<Value, Width> regulate(int plant, const Pack<Value, Width>& above, const Pack<Value, Width>& q) {
+  HWY_INLINE Pack<Value, Width> regulate(int plant, float tie_gain, const Pack<Value, Width>& above,
+                                         const Pack<Value, Width>& q) {
     using Real = Pack<Value, Width>;
     const Tables::Regulator& regulator = tables_->regulators[plant];
     const Real v = above * static_cast<Value>(regulator.stiffness);
@@ -62,8 +67,14 @@ class Sides {
     Twin<double, Width>::from(both).store(regulators_, plant);
     const Real counts = Real::from(Single::load(in_base_mode_ + plant * Width));
     const Real allowed = both.y.max(Real::all(tables_->lowest[plant])).min(Real::all(tables_->highest[plant]));
-    count(regulator.position, Single::from(both.x * counts), Single::from((both.y - allowed) * counts));
+    count(tie_gain, Single::from(both.x * counts), Single::from((both.y - allowed) * counts));
     return by_mode(above, q) * counts;
+  }
+
+  HWY_INLINE void prefetch_plant(std::ptrdiff_t plant) const {
+    Twin<double, Width>::prefetch(regulators_, plant);
+    __builtin_prefetch(in_base_mode_ + plant * Width);
+    __builtin_prefetch(tables_->regulators.data() + plant);
   }
 
   // Unlike a maximum, a sum keeps a NaN.
@@ -76,7 +87,6 @@ class Sides {
   Single sum_;
   const Tables* tables_;
   const float* in_base_mode_;
-  const float* tie_gains_;
   float* values_;
   double* regulators_;
 };
@@ -87,30 +97,35 @@ class Sweep {
   using Step = Twin<float, Width>;
 
  public:
-  /// Moves every bus, and balances those that are calm. `left` has the equations that it must leave, and gets all that
-  /// it has left. Gives Residuals::remainder.
+  /// Moves every bus, and balances those that are calm. After each stage it gives `leave` the other equations, while
+  /// their voltages are in the cache. `barred` has those that it must leave, and then one that is past the buses. Gives
+  /// Residuals::remainder.
+  template <typename Leave>
   static Effects<PerLane<float>> run(const Tables& tables, const PerLane<float>& moving, Origin from,
                                      Voltages& voltages, EquationLanes& equations, Sides<Width>& sides,
-                                     std::vector<int>& left) {
-    const auto found = hwy::AllocateAligned<int>(tables.bus_count + 1);
-    Sweep sweep(tables, voltages, equations, sides, left.data(), found.get());
+                                     const int* barred, Leave& leave) {
+    std::array<int, EvaluationOrder::pivots_in_a_stage> left{};
+    Sweep sweep(tables, voltages, equations, sides, barred);
     const Single factor = Single::load(moving.data());
     EvaluationOrder::Stage done;
     for (const EvaluationOrder::Stage& stage : tables.evaluation.stages) {
       sweep.move(done.arrivals, stage.arrivals, factor, from);
       sweep.coming_ = stage.arrivals;
+      sweep.left_ = left.data();
       sweep.template balance<false>(done.equations, stage.loads);
       sweep.template balance<true>(stage.loads, stage.equations);
+      if (sweep.left_ != left.data()) {
+        leave(std::span<const int>(left.data(), sweep.left_));
+      }
       done = stage;
     }
-    left.assign(found.get(), sweep.left_);
-    sides = sweep.sides_;
+    sides.add(sweep.sides_);
     return {lanes_of(sweep.largest_remainder_), lanes_of(sweep.pending_remainder_)};
   }
 
  private:
   HWY_INLINE Sweep(const Tables& tables, Voltages& voltages, EquationLanes& equations, const Sides<Width>& sides,
-                   const int* barred, int* left)
+                   const int* barred)
       : sides_(sides),
         slack_changes_(Single::from(Pack<double, Width>::from(equations.slacks) - tables.base.state.slack)),
         counted_(Single::load(equations.fineness.data()).min(Single::all(1))),
@@ -118,9 +133,9 @@ class Sweep {
         largest_remainder_(Single::all(0)),
         pending_remainder_(Single::all(0)),
         tables_(tables),
-        equation_order_(tables.evaluation.equations.data()),
-        arrival_order_(tables.evaluation.arrivals.data()),
-        starts_(tables.evaluation.neighbours.starts.data()),
+        arrivals_(tables.sweep.arrivals.data()),
+        station_(tables.sweep.stations.data()),
+        shares_(tables.sweep.shares.data()),
         equations_(tables.sweep.equations.data()),
         mutuals_(tables.sweep.mutuals.data()),
         currents_(tables.currents.empty() ? nullptr : tables.sweep.currents.data()),
@@ -130,16 +145,15 @@ class Sweep {
         rests_(voltages.rests.data()),
         drawn_(equations.drawn.data()),
         barred_(barred),
-        left_(left),
         last_(tables.bus_count - 1) {}
 
   HWY_INLINE void move(std::ptrdiff_t first, std::ptrdiff_t end, const Single& factor, Origin from) {
-    const float* inverse_magnitudes = tables_.sweep.inverse_magnitudes.data();
     for (std::ptrdiff_t arrival = first; arrival < end; ++arrival) {
-      const Step step = Step::load(sides_.steps(), arrival_order_[arrival]) * factor;
+      const auto [position, inverse_magnitude] = arrivals_[arrival];
+      const Step step = Step::load(sides_.steps(), position) * factor;
       if constexpr (HasRests) {
         const Step change = Step::load(changes_, arrival);
-        const Step share = small_change(step, inverse_magnitudes[arrival]);
+        const Step share = small_change(step, inverse_magnitude);
         Step rest = share.plus_product(share, change);
         if (from == Origin::exact) {
           // The change takes what it can hold, so that the rest stays small and rounds finely.
@@ -150,15 +164,19 @@ class Sweep {
         }
         rest.store(rests_, arrival);
       } else {
-        large_change(step, inverse_magnitudes[arrival]).store(changes_, arrival);
+        large_change(step, inverse_magnitude).store(changes_, arrival);
       }
     }
   }
 
   /// The next stage's buses come from memory while this one's are balanced.
-  HWY_INLINE void prefetch() {
+  HWY_INLINE void prefetch(std::ptrdiff_t index) {
+    constexpr int ahead = 24;
     coming_ = std::min(coming_, last_);
-    Step::prefetch(sides_.steps(), arrival_order_[coming_]);
+    __builtin_prefetch(equations_ + index + ahead);
+    __builtin_prefetch(mutuals_ + entry_ + 3 * ahead);
+    __builtin_prefetch(arrivals_ + coming_ + ahead);
+    Step::prefetch(sides_.steps(), arrivals_[coming_].position);
     Step::prefetch(changes_, coming_);
     if constexpr (HasRests) {
       Step::prefetch(rests_, coming_);
@@ -166,13 +184,27 @@ class Sweep {
     ++coming_;
   }
 
+  /// The tables in double precision come from memory while the stage goes on.
+  HWY_INLINE void leave(std::ptrdiff_t index, std::ptrdiff_t first_entry) {
+    barred_ += index == *barred_ ? 1 : 0;
+    *left_++ = static_cast<int>(index);
+    __builtin_prefetch(&tables_.equations[index]);
+    __builtin_prefetch(&tables_.shares.starts[index]);
+    __builtin_prefetch(&tables_.arrivals[equations_[index].arrival]);
+    for (std::ptrdiff_t entry = first_entry; entry < entry_; ++entry) {
+      __builtin_prefetch(&tables_.mutuals[entry]);
+      __builtin_prefetch(&tables_.arrivals[mutuals_[entry].arrival]);
+    }
+  }
+
   template <bool Stations>
   HWY_INLINE void balance(std::ptrdiff_t first, std::ptrdiff_t end) {
-    std::ptrdiff_t entry = starts_[first];
     for (std::ptrdiff_t index = first; index < end; ++index) {
-      const auto [position, arrival] = equation_order_[index];
       const SweepTables::Equation& equation = equations_[index];
-      prefetch();
+      const SweepTables::Station* station = Stations ? station_++ : nullptr;
+      const int arrival = equation.arrival;
+      const std::ptrdiff_t first_entry = entry_;
+      prefetch(index);
       const Step coarse = Step::load(changes_, arrival);
       const Step rest = HasRests ? Step::load(rests_, arrival) : Step::all({});
       const Step change = HasRests ? coarse + rest : coarse;
@@ -180,8 +212,8 @@ class Sweep {
       Single unrest = change.norm() * equation.by_change;
       Single remainder = Measures ? growth * growth * bus_weights_[index].by_growth : Single::all(0);
       Step current = Step::all({});
-      for (const std::ptrdiff_t last = starts_[index + 1]; entry < last; ++entry) {
-        const SweepTables::Mutual& mutual = mutuals_[entry];
+      for (const std::ptrdiff_t last = equation.end_mutual; entry_ < last; ++entry_) {
+        const SweepTables::Mutual& mutual = mutuals_[entry_];
         Step across = Step::load(changes_, mutual.arrival) - coarse;
         if constexpr (HasRests) {
           across = across + (Step::load(rests_, mutual.arrival) - rest);
@@ -189,7 +221,7 @@ class Sweep {
         current = current.plus_product(across, Step::all(mutual.value));
         unrest = unrest + across.norm() * mutual.by_across;
         if constexpr (Measures) {
-          remainder = remainder + across.norm() * by_across_[entry];
+          remainder = remainder + across.norm() * by_across_[entry_];
         }
       }
       if constexpr (Measures) {
@@ -198,8 +230,7 @@ class Sweep {
       }
       const Single beyond = (growth - equation.highest_growth).max(Single::all(equation.lowest_growth) - growth);
       if (index == *barred_ || (beyond * counted_).max(unrest * fineness_ - 1).passes(Single::all(0))) [[unlikely]] {
-        barred_ += index == *barred_ ? 1 : 0;
-        *left_++ = static_cast<int>(index);
+        leave(index, first_entry);
         continue;
       }
       Step mismatch = (Step::all(equation.base_power) * growth + Step::all(equation.base_mismatch))
@@ -208,14 +239,14 @@ class Sweep {
         mismatch = mismatch + Step::all(currents_[index]) * (growth / ((growth + 1).sqrt() + 1));
       }
       if constexpr (Stations) {
-        mismatch = {less_slack(index, mismatch.x), regulate(position, arrival, mismatch.y)};
+        mismatch = {less_slack(*station, mismatch.x), regulate(*station, equation, mismatch.y)};
       }
-      sides_.put(position, mismatch);
+      sides_.put(equation.position, equation.tie_gain, mismatch);
     }
   }
 
-  [[nodiscard]] HWY_INLINE Single less_slack(std::ptrdiff_t index, Single power) const {
-    for (const SweepTables::Share& share : tables_.sweep.shares[static_cast<int>(index)]) {
+  [[nodiscard]] HWY_INLINE Single less_slack(const SweepTables::Station& station, Single power) const {
+    for (const SweepTables::Share& share : std::span(shares_ + station.first_share, shares_ + station.end_share)) {
       const Single wanted = slack_changes_ * share.weight + share.start;
       power = power - wanted.max(Single::all(share.lowest)).min(Single::all(share.highest));
     }
@@ -223,9 +254,13 @@ class Sweep {
   }
 
   /// Gives the residual of a station's second equation.
-  HWY_INLINE Single regulate(int position, int arrival, const Single& reactive) {
+  HWY_INLINE Single regulate(const SweepTables::Station& station, const SweepTables::Equation& equation,
+                             const Single& reactive) {
+    const int arrival = equation.arrival;
     using Phasor = Twin<double, Width>;
-    if (const int plant = tables_.plant_at[position]; plant >= 0) {
+    if (const int plant = station.plant; plant >= 0) {
+      constexpr int ahead = 4;
+      sides_.prefetch_plant(plant + ahead);
       // Its stiffness would magnify the rounding of g.
       const Tables::Regulator& regulator = tables_.regulators[plant];
       const Phasor coarse = Phasor::load_widened(changes_, arrival);
@@ -233,9 +268,10 @@ class Sweep {
                                        regulator.set_growth) *
                           (regulator.base_vm * regulator.base_vm);
       const auto set_point = static_cast<float>(regulator.set_point);
-      return sides_.regulate(plant, past / ((past + set_point * set_point).sqrt() + set_point), reactive);
+      return sides_.regulate(plant, equation.tie_gain, past / ((past + set_point * set_point).sqrt() + set_point),
+                             reactive);
     }
-    if (const int member = tables_.groups.member_at[position]; member >= 0) {
+    if (const int member = station.member; member >= 0) {
       (Phasor::Half::from(reactive) + tables_.groups.members[member].base_reactive).store(drawn_ + member * Width);
       return Single::all(0);
     }
@@ -250,9 +286,9 @@ class Sweep {
   Single pending_remainder_;
   const Tables& tables_;
   // A vector store may alias anything, so pointers that stayed in the tables would be loaded again after each.
-  const EvaluationOrder::Balanced* equation_order_;
-  const int* arrival_order_;
-  const int* starts_;
+  const SweepTables::Arrival* arrivals_;
+  const SweepTables::Station* station_;  ///< The next.
+  const SweepTables::Share* shares_;
   const SweepTables::Equation* equations_;
   const SweepTables::Mutual* mutuals_;
   const std::complex<float>* currents_;
@@ -262,7 +298,8 @@ class Sweep {
   float* rests_;
   double* drawn_;
   const int* barred_;
-  int* left_;
+  int* left_ = nullptr;
+  std::ptrdiff_t entry_ = 0;
   std::ptrdiff_t last_;
   std::ptrdiff_t coming_ = 0;
 };

@@ -30,15 +30,20 @@ class Builder {
     sweep_.mutuals.resize(tables_.mutuals.size());
     sweep_.currents.resize(tables_.currents.size());
     sweep_.clear_squares.assign(tables_.mutuals.size(), std::numeric_limits<float>::infinity());
-    sweep_.inverse_magnitudes.resize(tables_.node_count);
-    std::ranges::transform(tables_.arrivals, sweep_.inverse_magnitudes.begin(), &Tables::Arrival::inverse_magnitude);
+    sweep_.arrivals.reserve(tables_.bus_count);
+    for (const int position : order_.arrivals) {
+      sweep_.arrivals.push_back({position, tables_.arrivals[sweep_.arrivals.size()].inverse_magnitude});
+    }
     for (int equation = 0; const EvaluationOrder::Stage& stage : order_.stages) {
       for (; equation < stage.equations; ++equation) {
+        const int first_share = static_cast<int>(sweep_.shares.size());
         add_equation(equation);
-        if (equation >= stage.loads && tables_.shares[equation].empty()) {
-          sweep_.shares.entries.emplace_back();
+        if (equation >= stage.loads) {
+          const int position = order_.equations[equation].position;
+          sweep_.shares.resize(std::max<std::size_t>(sweep_.shares.size(), first_share + 1));
+          sweep_.stations.push_back({tables_.plant_at[position], tables_.groups.member_at[position], first_share,
+                                     static_cast<int>(sweep_.shares.size())});
         }
-        sweep_.shares.close_row();
       }
     }
     for (int line = 0; line < std::ssize(base_.network.lines); ++line) {
@@ -79,6 +84,10 @@ class Builder {
     const double growth = std::min(most_growth, batch::calm_growth) - growth_rounding;
     const double inverse_square = 1 / std::norm(bus.voltage);
     sweep_.equations[index] = {
+        position,
+        arrival,
+        first + degree,
+        tables_.tie_gains[position],
         std::complex<float>(std::conj(sum)),
         std::complex<float>(std::conj(sum) + current + tables_.equations[index].load - add_generation(index)),
         static_cast<float>(std::max(1 / most_growth, 1.0)),
@@ -98,9 +107,8 @@ class Builder {
     for (const Tables::Share& share : tables_.shares[index]) {
       const double wanted = share.weight * base_.state.slack;
       const double move = std::min(std::max(wanted, share.lowest), share.highest);
-      sweep_.shares.entries.push_back({static_cast<float>(share.weight), static_cast<float>(wanted - move),
-                                       static_cast<float>(share.lowest - move),
-                                       static_cast<float>(share.highest - move)});
+      sweep_.shares.push_back({static_cast<float>(share.weight), static_cast<float>(wanted - move),
+                               static_cast<float>(share.lowest - move), static_cast<float>(share.highest - move)});
       active += move;
     }
     const int position = order_.equations[index].position;

@@ -23,7 +23,12 @@ namespace tieline::solver {
 struct Tables;
 
 struct SweepTables {
+  /// A sweep waits for each table that it reads out of order, so all that it needs of a bus stands here.
   struct Equation {
+    int position = 0;
+    int arrival = 0;
+    int end_mutual = 0;
+    float tie_gain = 0;
     std::complex<float> base_power;  ///< S0.
     /// In the base solution. A plant's reactive power counts from its `base_q`, and a member's from its
     /// `base_reactive`.
@@ -47,14 +52,27 @@ struct SweepTables {
     float highest = 0;
   };
 
+  struct Station {
+    int plant = -1;  ///< Its regulator.
+    int member = -1;
+    int first_share = 0;  ///< It has at least one, so that most have just as many.
+    int end_share = 0;
+  };
+
+  struct Arrival {
+    int position = 0;
+    float inverse_magnitude = 1;
+  };
+
   SweepTables() = default;
   /// All else in `tables` is complete.
   explicit SweepTables(const Tables& tables);
 
-  std::vector<float> inverse_magnitudes;  ///< By arrival.
+  std::vector<Arrival> arrivals;  ///< Of the buses.
   std::vector<Equation> equations;
   std::vector<std::complex<float>> currents;  ///< Beside those of the tables, at the base voltage.
-  Rows<Share> shares;  ///< By equation. A station has at least one, so that most have just as many.
+  std::vector<Station> stations;              ///< In the order of their equations.
+  std::vector<Share> shares;
   /// Beside the entries of the order's `neighbours`, as are the next two.
   std::vector<Mutual> mutuals;
   Rows<int> limited_lines;

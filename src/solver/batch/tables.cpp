@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <mutex>
 #include <utility>
 
 #include "base/check.hpp"
@@ -100,6 +101,17 @@ LinearLanes rises_of(const Tables& tables) {
   }
 }
 
+std::vector<float> tie_gains_of(const Tables& tables) {
+  std::vector<float> largest(tables.bus_count);
+  std::mutex mutex;
+  for_each_block(2 * tables.tie_count(), 8 * most_lanes, [&](int first, int rows) {
+    const std::vector<float> gains = kernels_for(most_lanes).tie_gains(tables, first, first + rows);
+    const std::scoped_lock lock(mutex);
+    std::ranges::transform(gains, largest, largest.begin(), std::ranges::max);
+  });
+  return largest;
+}
+
 /// By node: whether it is within a few lines of one that `counts`. A controller is as near as any bus of its group.
 std::vector<std::uint8_t> nodes_near(const Network& network, const auto& counts) {
   std::vector<std::uint8_t> is_near(network.node_count());
@@ -146,6 +158,7 @@ Tables::Tables(const Schedule& schedule, const BaseSolution& solution)
   const LinearLanes rises = rises_of(*this);
   add_voltage_bounds(rises);
   add_supports(rises);
+  tie_gains = tie_gains_of(*this);
   sweep = SweepTables(*this);
 }
 

@@ -93,10 +93,11 @@ struct Tables {
   /// A plant switches past this. It is below the tolerance, so that a mode that is left alone passes the check.
   const double switch_margin_pu = impedance.narrowed(interior_tolerance_pu) / 2;
 
-  std::vector<Complex> voltages;  ///< By position, as are the next three.
+  std::vector<Complex> voltages;  ///< By position, as are the next four.
   std::vector<int> plant_at;      ///< Its regulator, or -1.
   std::vector<SingleBlock> inverse_pivots;
   std::vector<SingleBlock> by_slack;  ///< The slack's column and its kink, after the forward solve.
+  std::vector<float> tie_gains;       ///< See Kernels::tie_gains.
   std::vector<SingleBlock> uppers;    ///< By coupling.
   std::vector<SingleBlock> lowers;
 
