@@ -7,6 +7,7 @@
 #include <bit>
 #include <cmath>
 #include <functional>
+#include <utility>
 
 #include "base/malformed.hpp"
 #include "solver/codec/bit_stream.hpp"
@@ -22,6 +23,7 @@ constexpr double moved_row_share = 6e-3;
 constexpr int rounding_bits = 5;
 /// A difference is only compared with, and steers no step. Its rows keep their sums all the same.
 constexpr int rough_bits = 2;
+constexpr double unmoved_share = 0.01;
 /// A step is never finer than this many bits below the row's largest coupling.
 constexpr int most_bits = 19;
 constexpr int float_bits = 32;
@@ -224,6 +226,14 @@ peer::Jacobian rounded(const peer::Jacobian& packed, int x_count) {
 peer::Jacobian rough_difference(const Matrix& from, const Matrix& to) {
   Matrix difference = to;
   std::transform(to[0], to[to.rows()], from[0], difference[0], std::minus{});
+  // A coupling that has hardly moved counts as it was, and then most rows have nothing to tell but their sums.
+  for (int row = 0; row < to.rows(); ++row) {
+    for (int column = 0; column < to.rows(); ++column) {
+      if (column / 2 != row / 2 && std::abs(difference[row][column]) < unmoved_share * std::abs(to[row][column])) {
+        difference[row][row / 2 * 2 + column % 2] += std::exchange(difference[row][column], 0);
+      }
+    }
+  }
   const auto like = [&](int row, int column) {
     return std::max(std::abs(from[row][column]), std::abs(to[row][column]));
   };
