@@ -45,6 +45,7 @@ MB into the combiner, in one snapshot. `quarter` is `hundred` with 25 areas.
 | The brief test: its exchange | 10.1 to 2.3 | 13.0 to 4.1 | 1.30 to 0.30 |
 | … and the combiner's CPU time for it, ms | 410 to 135 | 650 to 190 | 33 to 8 |
 | The unloaded end predicted by the loaded one's symmetric part | 2.2 to 1.8 | 3.7 to 3.2 | 0.25 to 0.22 |
+| Couplings that have moved by under 1% count as they were | 1.8 to 1.5 | 3.2 to 2.7 | 0.22 to 0.20 |
 | The first Jacobians as changes from the last snapshot's equivalents | 3.6 to 1.7 | 4.1 to 1.8 | |
 | Later ones likewise | 0.51 to 0.41 | 3.5 to 1.6 | |
 | Flows rounded as an outage's are: each later exchange | | 0.49 to 0.13 | |
@@ -59,3 +60,15 @@ The changes are exact, so no snapshot's answer depends on the last. The first sn
 | Testing by products alone, one exchange for each | Not built: 4 to 18 round trips more in every study |
 | Differences two bits coarser still | 2.3 MB become 1.7 in `quarter`, and 4.1 become 3.6 in `areas-70k`. A step would be as large as a row's median coupling |
 | A difference's step from the newer matrix alone | A row that had become zero overflowed the code. The padded audit showed it |
+
+## The boundary system in hard outages
+
+The same bill for `areas-70k` has 916 CPU-s in 646 hard outages, 70% of them at the owners. The profile of the second busiest is flat.
+
+| Part of its conductor | Share | Change |
+|---|--:|---|
+| Whether an area may be spared: a product with each reactive row | 15% | A row is read only if the sum of its sizes could pass the bound |
+| Solves and products with one column, in scalar loops | 16% | Eight rows at once, in whole vectors |
+| Passes over the fronts with 2 to 16 columns | About 30% | None. They wait for memory. Fronts in single precision would halve them, for a second copy |
+
+The first two together took 24 of its hard outages from 22.3 CPU-s to 19.9, side by side on a busy machine, with the same exchanges. They were not timed apart.

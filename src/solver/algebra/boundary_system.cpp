@@ -7,6 +7,7 @@
 
 #include "base/malformed.hpp"
 #include "base/spare_threads.hpp"
+#include "solver/algebra/column_product.hpp"
 #include "solver/algebra/column_runs.hpp"
 #include "solver/algebra/elimination_tree.hpp"
 
@@ -89,9 +90,7 @@ std::vector<double> BoundaryPart::change_of_flows(std::span<const double> steps)
     moved[place] = steps[row_of(x_nodes, place)];
   }
   std::vector<double> flows(jacobian.rows());
-  for (int place = 0; place < jacobian.rows(); ++place) {
-    flows[place] = std::transform_reduce(moved.begin(), moved.end(), jacobian[place], 0.0);
-  }
+  add_product(flows.data(), 1, jacobian.view(), moved.data());
   return flows;
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/check.hpp"
 #include "base/spare_threads.hpp"
+#include "solver/algebra/column_product.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -53,6 +54,24 @@ void solve_upper(View<const double> factors, View<double> sides) {
   solve_upper(factors.part(head, head, tail, tail), bottom);
   multiply_add(top, -1, factors.part(0, head, head, tail), bottom);
   solve_upper(factors, top);
+}
+
+void solve_column(View<const double> factors, double* side) {
+  const int size = factors.rows;
+  for (int first = 0; first < size; first += small) {
+    const int end = std::min(first + small, size);
+    add_product(side + first, -1, factors.part(first, 0, end - first, first), side);
+    for (int row = first + 1; row < end; ++row) {
+      side[row] -= dot(factors[row] + first, side + first, row - first);
+    }
+  }
+  for (int end = size; end > 0; end -= small) {
+    const int first = std::max(end - small, 0);
+    add_product(side + first, -1, factors.part(first, end, end - first, size - end), side + end);
+    for (int row = end - 1; row >= first; --row) {
+      side[row] = (side[row] - dot(factors[row] + row + 1, side + row + 1, end - row - 1)) / factors[row][row];
+    }
+  }
 }
 
 void swap_rows(View<double> matrix, int first, int second) {
@@ -147,13 +166,7 @@ void DenseLu::solve(View<double> sides) const {
                    });
     return;
   }
-  for (int row = 1; row < sides.rows; ++row) {
-    sides.data[row] -= dot(factors_[row], sides.data, row);
-  }
-  for (int row = sides.rows - 1; row >= 0; --row) {
-    const double known = dot(factors_[row] + row + 1, sides.data + row + 1, sides.rows - row - 1);
-    sides.data[row] = (sides.data[row] - known) / factors_[row][row];
-  }
+  solve_column(factors_.view(), sides.data);
 }
 
 }  // namespace tieline::solver

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/spare_threads.hpp"
+#include "solver/algebra/column_product.hpp"
 #include "solver/algebra/dense.hpp"
 
 #undef HWY_TARGET_INCLUDE
@@ -129,6 +130,44 @@ void add_floats(PickedRows<float> c, float scale, View<const float> a, PickedRow
   Products<float>::add(c, scale, a, b);
 }
 
+/// Several rows at once, since memory then fetches them side by side.
+template <int Rows>
+HWY_INLINE void add_row_products(double* y, double scale, View<const double> a, const double* x) {
+  using Tag = Products<double>::Tag;
+  constexpr int lanes = Products<double>::lanes;
+  hn::Vec<Tag> sums[Rows];
+#pragma GCC unroll 8
+  for (auto& sum : sums) {
+    sum = hn::Zero(Tag{});
+  }
+  const int whole = a.columns / lanes * lanes;
+  for (int column = 0; column < whole; column += lanes) {
+#pragma GCC unroll 8
+    for (int row = 0; row < Rows; ++row) {
+      sums[row] = hn::MulAdd(hn::LoadU(Tag{}, a[row] + column), hn::LoadU(Tag{}, x + column), sums[row]);
+    }
+  }
+#pragma GCC unroll 8
+  for (int row = 0; row < Rows; ++row) {
+    double sum = hn::GetLane(hn::SumOfLanes(Tag{}, sums[row]));
+    for (int column = whole; column < a.columns; ++column) {
+      sum += a[row][column] * x[column];
+    }
+    y[row] += scale * sum;
+  }
+}
+
+void add_product(double* y, double scale, View<const double> a, const double* x) {
+  constexpr int together = 8;
+  int row = 0;
+  for (; row + together <= a.rows; row += together) {
+    add_row_products<together>(y + row, scale, a.part(row, 0, together, a.columns), x);
+  }
+  for (; row < a.rows; ++row) {
+    add_row_products<1>(y + row, scale, a.part(row, 0, 1, a.columns), x);
+  }
+}
+
 /// Strips of columns from `column` on, while they fit. Gives the first column left over.
 template <int Width>
 HWY_INLINE int substitute_strips(int column, Triangle triangle, View<const double> factors, View<double> sides) {
@@ -164,7 +203,12 @@ namespace tieline::solver {
 
 HWY_EXPORT(add_doubles);
 HWY_EXPORT(add_floats);
+HWY_EXPORT(add_product);
 HWY_EXPORT(substitute);
+
+void add_product(double* y, double scale, View<const double> a, const double* x) {
+  HWY_DYNAMIC_DISPATCH(add_product)(y, scale, a, x);
+}
 
 void substitute(Triangle triangle, View<const double> factors, View<double> sides) {
   HWY_DYNAMIC_DISPATCH(substitute)(triangle, factors, sides);

@@ -6,6 +6,7 @@
 
 #include "base/malformed.hpp"
 #include "base/spare_threads.hpp"
+#include "solver/algebra/column_product.hpp"
 #include "solver/algebra/vectors.hpp"
 #include "solver/area/jacobian.hpp"
 #include "solver/codec/path_code.hpp"
@@ -32,10 +33,11 @@ std::vector<double> flows_at(const Equivalent& area, std::vector<double> step, d
       std::any_of(step.begin(), step.begin() + size, [=](double each) { return std::abs(each) > rounding_pu; });
   std::vector<double> flows(size);
   for (int row = 0; row < size; ++row) {
-    flows[row] =
-        answer.balanced_flows().at(row) + answer.by_slack().at(row) * step[size] +
-        (answer.by_share().empty() ? 0 : answer.by_share().at(row) * step.back()) +
-        (has_moved ? std::transform_reduce(step.begin(), step.begin() + size, area.part->jacobian[row], 0.0) : 0);
+    flows[row] = answer.balanced_flows().at(row) + answer.by_slack().at(row) * step[size] +
+                 (answer.by_share().empty() ? 0 : answer.by_share().at(row) * step.back());
+  }
+  if (has_moved) {
+    add_product(flows.data(), 1, area.part->jacobian.view().part(0, 0, size, size), step.data());
   }
   const LowRank update = has_moved ? unpack(answer.update(), size) : LowRank{};
   for (int index = 0; index < update.flows.rows(); ++index) {

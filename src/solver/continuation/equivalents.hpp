@@ -39,6 +39,7 @@ struct Parties {
     /// Set if an outage may spare it the points that it hardly feels: see sparing.hpp. Without the Jacobian's values.
     const peer::Equivalent* spared_by = nullptr;
     double base_slack = 0;
+    std::span<const double> reactive_stiffnesses_pu;  ///< With that, as in an OwnerView.
     bool has_plants = true;  ///< False if it is known to have none that regulates or shares the slack.
   };
 

@@ -61,6 +61,7 @@ std::shared_ptr<const Parties> parties_of(const OwnerView& view, const Island& m
       parties->others.back().has_plants = shows_plants(equivalent);
       if (parties->send_updates && !equivalent.is_frail() && leaves_alone(main.scopes.at(center), equivalent)) {
         parties->others.back().spared_by = &equivalent;
+        parties->others.back().reactive_stiffnesses_pu = view.reactive_stiffnesses_pu.at(center);
         parties->others.back().base_slack = view.area->base()->state.slack;
       }
     }

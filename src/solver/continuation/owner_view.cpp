@@ -1,6 +1,8 @@
 #include "solver/continuation/owner_view.hpp"
 
 #include <algorithm>
+#include <cmath>
+#include <numeric>
 
 #include "base/malformed.hpp"
 #include "base/spare_threads.hpp"
@@ -22,6 +24,15 @@ peer::Equivalent without_values(const peer::Equivalent& whole) {
   rest.set_is_frail(whole.is_frail());
   rest.set_move_by_slack(whole.move_by_slack());
   return rest;
+}
+
+std::vector<double> reactive_stiffnesses_of(const Matrix& jacobian) {
+  std::vector<double> sums;
+  for (int row = 1; row < jacobian.rows(); row += 2) {
+    sums.push_back(std::transform_reduce(jacobian[row], jacobian[row] + jacobian.rows(), 0.0, std::plus{},
+                                         [](double entry) { return std::abs(entry); }));
+  }
+  return sums;
 }
 
 }  // namespace
@@ -60,6 +71,7 @@ std::shared_ptr<const OwnerView> view_interconnection(std::shared_ptr<const Sett
     whole->move_by_slack = std::max<double>(whole->move_by_slack, equivalent->move_by_slack());
     whole->holds_voltage = whole->holds_voltage || equivalent->holds_voltage();
     view->equivalents[center] = without_values(*equivalent);
+    view->reactive_stiffnesses_pu[center];
   }
   for_each_index(
       static_cast<int>(all.size()),
@@ -67,6 +79,7 @@ std::shared_ptr<const OwnerView> view_interconnection(std::shared_ptr<const Sett
         const auto& [center, equivalent] = *std::next(all.begin(), place);
         BoundaryPart& part = whole->parts.at(center);
         part.jacobian = unpack(equivalent->jacobian(), static_cast<int>(part.x_nodes.size()));
+        view->reactive_stiffnesses_pu.at(center) = reactive_stiffnesses_of(part.jacobian);
       },
       std::ssize(x_nodes) >= least_shared_rows);
   const BaseSolution& own = *area->base();

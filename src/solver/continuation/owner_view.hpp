@@ -14,6 +14,8 @@ struct OwnerView {
   PerCenter<peer::Equivalent> equivalents;  ///< Of every area. The values of their Jacobians are in the parts instead.
   std::shared_ptr<const Interconnection> interconnection;
   std::shared_ptr<const BaseBranch> base_branch;
+  /// By X-node: the sum of the sizes in the reactive row of the area's part.
+  PerCenter<std::vector<double>> reactive_stiffnesses_pu;
 };
 
 /// `others` has the equivalents of the other areas in the same island.

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "solver/algebra/vectors.hpp"
 #include "solver/area/near_nose.hpp"
 #include "solver/codec/path_code.hpp"
 #include "solver/continuation/area_path.hpp"
@@ -47,10 +48,14 @@ bool is_firm(const Parties::Party& party, const Equivalent& area) {
 
 bool is_slight(const Parties::Party& party, const Equivalent& area, std::span<const double> step) {
   const Matrix& jacobian = area.part->jacobian;
-  bool is_as_good = length_of(party, step) < spared_move_pu;
+  const double length_pu = length_of(party, step);
+  // No X-node moves further against the common turn, which draws nothing.
+  const double most_move_pu = length_pu * std::max(1.0, 1 / (2 * continuation::angle_weight));
+  const bool has_base_jacobian = area.part_id == party.spared_by->jacobian().id();
+  bool is_as_good = length_pu < spared_move_pu;
   for (int row = 1; is_as_good && row < jacobian.rows(); row += 2) {
-    const double draw_pu = std::transform_reduce(step.begin(), step.end() - 2, jacobian[row], 0.0);
-    is_as_good = std::abs(draw_pu) < spared_draw_pu;
+    is_as_good = (has_base_jacobian && party.reactive_stiffnesses_pu[row / 2] * most_move_pu < spared_draw_pu) ||
+                 std::abs(dot(step.first(step.size() - 2), {jacobian[row], step.size() - 2})) < spared_draw_pu;
   }
   return is_as_good;
 }
