@@ -13,9 +13,11 @@ SnapshotRound::SnapshotRound(Site& site, SnapshotId snapshot, Task pinned)
       combiners_(order_),
       announcements_(site, site.agreed_settings, snapshot, order_),
       deadline_(site, snapshot, announcements_, order_) {
-  // The combiner deals with every center, which is too much for a small member's machine and link.
-  std::ranges::stable_partition(combiners_,
-                                [&](ReplicaId each) { return std::ranges::count(site.hubs, each.center) > 0; });
+  // The combiner deals with every center, which is too much for a small member's link. Near hubs have enough to do.
+  if (site.peers.reaches_far()) {
+    const auto is_at_a_hub = [&](ReplicaId each) { return std::ranges::count(site.hubs, each.center) > 0; };
+    std::ranges::stable_partition(combiners_, is_at_a_hub);
+  }
   create_work();
   // It has missed the announcements. Until it has joined the solve, its center has too few copies of the details.
   constexpr Duration just_started_for = std::chrono::milliseconds(500);

@@ -88,10 +88,11 @@ TEST(Regions, ACenterThatIsSilentForAWhileInASolveStartsNoEstimate) {
   EXPECT_EQ(federation.counted("study_conducted"), 0);
 }
 
-TEST(Regions, OnlyHubsCombine) {
+TEST(Regions, AcrossAWideAreaOnlyHubsCombine) {
   Federation::Shape shape = members(8, 3);
   shape.hubs = 2;
   Federation federation(1, shape);
+  federation.world().conditions().between_centers = {19ms, 21ms};
   for (int snapshot = 1; snapshot <= 6; ++snapshot) {
     federation.publish(snapshot);
     EXPECT_LE(federation.outcome(snapshot).published().combiner_center(), 2);

@@ -13,7 +13,7 @@ The cores were 81 to 90% idle. All figures below are read from those runs' logs,
 |---|---|---|
 | Six seconds into the second snapshot, every member's first replica went from 0.03 to 0.10 cores of messages, and stayed there. Seven members' counters had 45 to 160 studies conducted, and 550 to 960 joined | A replica to which any center seemed silent ordered an estimate without it. Each saw other centers silent, so each study was a new one, asked all 300, and filled more links. The first snapshot was spared only because an estimate needs an earlier solution | Among many centers, one that has submitted and is still connected starts no estimate before the refusal. Turns are longer across a wide area |
 | A quarter of the replicas had the base 3 to 5 s after the rest. `hundred` sent it again 190 times a snapshot | It has about 16 kB, by estimate, and left one link 900 times | It goes to one replica of each center, through the delegates |
-| The combiner was a member with one core | The order was a hash of the snapshot | The hubs come first. Refusals keep the old order, so that failed hubs do not delay them |
+| The combiner was a member with one core | The order was a hash of the snapshot | Across a wide area the hubs come first. Refusals keep the old order, so that failed hubs do not delay them |
 | Equivalents took 2 to 8 s to reach the members | Trees five levels deep, with members at 10 Mbit/s inside them | Those that answer the base case half as late again as the median are leaves |
 | In each snapshot of `hundred`, about three random centers had their equivalents 4 to 7 s after the rest, at all three replicas at once | Probably one connection in TCP's backoff. From 48 centers on, the probes of a waiting call thinned out faster than it aged, so the first came at a fifteenth of the deadline | Far calls for equivalents are probed as questions are |
 
@@ -21,6 +21,9 @@ The cores were 81 to 90% idle. All figures below are read from those runs' logs,
 is disconnected, and still gets it at once.
 
 ## Wrong guesses
+
+I first had the hubs combine at any distance. When a near hub then failed on a hundredth of a core, 2 of 20 refusals took over the promised 4 s, and up to 4.7. With the old order the slowest takes 3.6 s.
+I did not trace why. Near hubs pass all messages on already, so they keep the old order.
 
 I expected the slow members' bytes to be the limit. A member receives about 2 MB, which is under 2 s at 10 Mbit/s. In the first snapshot the largest center used 77 CPU-s on 8 cores, and
 kept 6 of them busy for 12 of the 18 s of outages. No distribution of messages brings that under 15 s.
@@ -37,5 +40,5 @@ In `areas-70k` I expected full links. Its four busiest centers kept 2 to 3 of 4 
 | A low-rank code for the fast path's questions | [Counted before](../fast-path/what-a-pair-costs.md) at 0.75 of the bytes |
 | Details of merged answers sent to siblings together | By estimate 2 of the 89 CPU-s of `members-120`, whose five large owners take 49 |
 
-**Tests.** `Regions.ACenterThatIsSilentForAWhileInASolveStartsNoEstimate`, `OnlyHubsCombine`, `AcrossAWideAreaTheBaseLeavesTheCombinerOnceForEachCenter`,
+**Tests.** `Regions.ACenterThatIsSilentForAWhileInASolveStartsNoEstimate`, `AcrossAWideAreaOnlyHubsCombine`, `AcrossAWideAreaTheBaseLeavesTheCombinerOnceForEachCenter`,
 `RelayTree.HasDistantCentersOnlyAsLeaves` and `Equivalents.AmongManyCentersGoRoundAStalledConnectionWithinASecond`.
