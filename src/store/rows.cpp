@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 /// Most changes that nobody waits for ride along with a commit that somebody does.
 constexpr Duration flush_delay = 1s;
 constexpr std::string_view key_prefix = "vault/";
+constexpr std::size_t most_lately_read = 32;
+constexpr std::size_t longest_lately_read = 4096;
 constexpr std::size_t most_refused_rows = 10'000;
 constexpr std::size_t most_optional_bytes = std::size_t{128} << 20;
 
@@ -38,8 +40,20 @@ std::uint64_t from_sortable(std::string_view bytes) {
 
 std::optional<std::string> Rows::get(Table table, std::string_view key) const {
   const std::string full = full_key(table, key);
-  const auto change = unsynced_.find(full);
-  return change != unsynced_.end() ? change->second.value : disk_.get(full);
+  if (const auto change = unsynced_.find(full); change != unsynced_.end()) {
+    return change->second.value;
+  }
+  if (const auto known = lately_read_.find(full); known != lately_read_.end()) {
+    return known->second;
+  }
+  std::optional<std::string> value = disk_.get(full);
+  if (lately_read_.size() == most_lately_read) {
+    lately_read_.clear();
+  }
+  if (!value || value->size() <= longest_lately_read) {
+    lately_read_.emplace(full, value);
+  }
+  return value;
 }
 
 std::vector<Disk::Row> Rows::scan(Table table, std::string_view after, std::size_t limit,
@@ -71,6 +85,7 @@ std::vector<Disk::Row> Rows::scan(Table table, std::string_view after, std::size
 void Rows::put(Table table, std::string_view key, std::optional<std::string> value, Sync sync) {
   const std::string full = full_key(table, key);
   const std::size_t bytes = sync == Sync::if_room ? full.size() + (value ? value->size() : 0) : 0;
+  lately_read_.erase(full);
   Change& change = unsynced_[full];
   optional_bytes_ = optional_bytes_ - change.optional_bytes + bytes;
   change = {std::move(value), ++serial_, bytes};

@@ -98,6 +98,8 @@ class Rows {
   Runtime& runtime_;
   Disk& disk_;
   std::map<std::string, Change> unsynced_;
+  /// As on the disk. Every tick of a snapshot asks for its record.
+  mutable std::map<std::string, std::optional<std::string>> lately_read_;
   std::uint64_t serial_ = 0;
   std::optional<std::uint64_t> committing_;  ///< The last serial of the commit under way.
   Instant commit_began_at_;

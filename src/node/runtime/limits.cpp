@@ -51,11 +51,15 @@ std::int64_t room_in(const fs::path& group) {
 
 // A line reads "0::/system.slice/tieline.service", or in version 1 "4:cpu,cpuacct:/docker/5e1f". The limits of all
 // groups above apply too. A container may see its own group at the top, whatever its path.
-std::int64_t least_of_groups(const fs::path& root, std::int64_t (*limit_in)(const fs::path&)) {
+std::int64_t least_of_groups(const fs::path& root, std::string_view controller,
+                             std::int64_t (*limit_in)(const fs::path&)) {
   std::int64_t least = unlimited;
   std::ifstream groups(root / "proc/self/cgroup");
   for (std::string id, controllers, group;
        std::getline(groups, id, ':') && std::getline(groups, controllers, ':') && std::getline(groups, group);) {
+    if (!controllers.empty() && controllers.find(controller) == std::string::npos) {
+      continue;
+    }
     fs::path folder = root / "sys/fs/cgroup" / controllers;
     least = std::min(least, limit_in(folder));
     for (const fs::path& step : fs::path(group).relative_path()) {
@@ -70,12 +74,12 @@ std::int64_t least_of_groups(const fs::path& root, std::int64_t (*limit_in)(cons
 unsigned usable_cores(const fs::path& root) {
   cpu_set_t allowed{};
   sched_getaffinity(0, sizeof allowed, &allowed);
-  return static_cast<unsigned>(std::min<std::int64_t>(CPU_COUNT(&allowed), least_of_groups(root, quota_in)));
+  return static_cast<unsigned>(std::min<std::int64_t>(CPU_COUNT(&allowed), least_of_groups(root, "cpu", quota_in)));
 }
 
 std::size_t available_bytes(const fs::path& root) {
   const std::int64_t of_machine = 1024 * number_named("MemAvailable:", root / "proc/meminfo");
-  return static_cast<std::size_t>(std::clamp<std::int64_t>(least_of_groups(root, room_in), 0, of_machine));
+  return static_cast<std::size_t>(std::clamp<std::int64_t>(least_of_groups(root, "memory", room_in), 0, of_machine));
 }
 
 }  // namespace tieline::node

@@ -22,11 +22,21 @@ constexpr std::size_t most_stride_bytes = 1024;
 
 struct Slab;
 
-/// Every block follows the address of its slab, which is null for a large one.
-constexpr std::size_t header_bytes = sizeof(void*);
+/// Every block follows one. It repeats what its slab knows, which is seldom in the cache when a block is freed.
+struct Header {
+  std::uint16_t bytes_after_slab = 0;  ///< 0 for a large block.
+  std::uint16_t size_class = 0;
+  std::uint32_t capacity = 0;
+};
 
-Slab*& slab_of(void* block) {
-  return static_cast<Slab**>(block)[-1];
+constexpr std::size_t header_bytes = sizeof(Header);
+
+Header& header_of(void* block) {
+  return static_cast<Header*>(block)[-1];
+}
+
+Slab& slab_of(void* block) {
+  return *reinterpret_cast<Slab*>(static_cast<std::byte*>(block) - header_of(block).bytes_after_slab);
 }
 
 constexpr std::size_t size_class_of(std::size_t stride) {
@@ -61,7 +71,6 @@ struct Chain {
 };
 
 struct Slab {
-  std::uint32_t size_class;
   std::uint32_t capacity;
   Chain free;
   Slab* previous = nullptr;
@@ -113,12 +122,12 @@ Chain new_slab(std::size_t size_class) {
     return {};
   }
   const std::size_t stride = stride_of(size_class);
-  auto* const slab = new (memory) Slab{.size_class = static_cast<std::uint32_t>(size_class),
-                                       .capacity = static_cast<std::uint32_t>((slab_bytes - offset) / stride)};
+  auto* const slab = new (memory) Slab{.capacity = static_cast<std::uint32_t>((slab_bytes - offset) / stride)};
   Chain chain;
   for (std::size_t place = slab->capacity; place-- > 0;) {
     void* const block = memory + offset + place * stride;
-    slab_of(block) = slab;
+    header_of(block) = {static_cast<std::uint16_t>(offset + place * stride), static_cast<std::uint16_t>(size_class),
+                        slab->capacity};
     chain.push(block);
   }
   return chain;
@@ -139,7 +148,7 @@ void give_back(std::size_t size_class, Chain chain) {
   std::unique_lock lock(pool.mutex);
   while (chain.count > 0) {
     void* const block = chain.pop();
-    Slab& slab = *slab_of(block);
+    Slab& slab = slab_of(block);
     slab.free.push(block);
     if (slab.free.count == 1) {
       pool.add(slab);
@@ -192,7 +201,7 @@ void* take_large(std::size_t bytes) {
   if (memory == nullptr) {
     return nullptr;
   }
-  slab_of(memory + alignment) = nullptr;
+  header_of(memory + alignment) = {};
   size_of_large(memory + alignment) = bytes;
   return memory + alignment;
 }
@@ -215,15 +224,15 @@ void free_block(void* block) noexcept {
   if (block == nullptr) {
     return;
   }
-  const Slab* const slab = slab_of(block);
-  if (slab == nullptr) {
+  const Header header = header_of(block);
+  if (header.bytes_after_slab == 0) {
     free_cached(static_cast<std::byte*>(block) - alignment, size_of_large(block) + alignment);
     return;
   }
-  Chain& chain = hand.chains[slab->size_class];
+  Chain& chain = hand.chains[header.size_class];
   chain.push(block);
-  if (chain.count >= 2 * slab->capacity || (hand.life != Hand::Life::running && !can_hold())) {
-    give_back(slab->size_class, std::exchange(chain, {}));
+  if (chain.count >= 2 * header.capacity || (hand.life != Hand::Life::running && !can_hold())) {
+    give_back(header.size_class, std::exchange(chain, {}));
   }
 }
 
