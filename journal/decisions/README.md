@@ -151,6 +151,7 @@
 - [Keeping the heap](runtime/keeping-the-heap.md): When does a replica give its free pages back?
 - [One worker on one machine](runtime/one-worker-on-one-machine.md): What do three replicas cost above one, and how much of that is needed?
 - [Room for hard outages](runtime/room-for-hard-outages.md): Why did 52 meshed centers use up 125 GB, and what bounds a replica now?
+- [The tail of a list](runtime/the-tail-of-a-list.md): Where are the 90 CPU-s that the cluster seemed to add, and what fills the cores that idle at the end of the outages?
 - [What a message waits for](runtime/what-a-message-waits-for.md): Why does a message cost 200 µs, of which its handler is 30, and why do running replicas fall silent?
 - [What a node adds to the solver](runtime/what-a-node-adds-to-the-solver.md): Where does a federation spend the CPU time that the solver does not?
 - [What the cluster adds](runtime/what-the-cluster-adds.md): What do the heap, idle cores and polling cost on a real list, and which allocator is best?

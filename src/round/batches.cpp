@@ -1,10 +1,10 @@
 #include "round/batches.hpp"
 
 #include <algorithm>
+#include <limits>
 #include <set>
 
 #include "round/manifests.hpp"
-#include "round/room.hpp"
 
 namespace tieline::round {
 namespace {
@@ -13,9 +13,6 @@ namespace {
 constexpr int first_batch_head_start = 2;
 /// After this they are more likely lost on the way than queued, and the sealer will fetch them.
 constexpr Duration details_awaited_for = std::chrono::milliseconds(400);
-/// Hard outages go first, since their chains are the longest. But only they can be cut short, so after this part of the
-/// time they wait for the fast path.
-constexpr double share_of_the_head_start = 0.5;
 /// Results that come within this time share a checkpoint, and a batch that ends within it needs none.
 constexpr Duration checkpoint_delay = std::chrono::milliseconds(40);
 /// Outages whose answers are lost take the general path if they are this few. More cost less as a batch.
@@ -23,14 +20,20 @@ constexpr std::size_t most_solved_again_alone = 8;
 
 }  // namespace
 
+// The lead bounds the batches.
+Batches::Batches(const Solve& solve, Later<solver::OutageOwner>& owner, bool settles, Task room_made)
+    : solve_(solve),
+      owner_(owner),
+      settles_(settles),
+      room_made_(std::move(room_made)),
+      windows_(solve.host, solve.deadline, std::numeric_limits<int>::max(),
+               {std::bind_front(&Batches::start, this), std::bind_front(&Batches::conduct, this)}) {}
+
 void Batches::serve(const Duty& duty) {
   const std::uint32_t batch = duty->batch();
   if (batches_[batch].manifest.claim()) {
     const Scope& scope = *(batches_[batch].scope = std::make_unique<Scope>(solve_.host.runtime));
-    owner_.when(scope.guard([this, batch](const auto&) {
-      waiting_batches_.push_back(batch);
-      start_waiting();
-    }));
+    owner_.when(scope.guard([this, batch](const auto&) { windows_.add(batch); }));
   }
   batches_[batch].manifest.when([this, duty](const auto& manifest) {
     center::Response response;
@@ -41,7 +44,6 @@ void Batches::serve(const Duty& duty) {
 
 void Batches::start(std::uint32_t batch) {
   Batch& running = batches_[batch];
-  running.is_on_fast_path = true;
   if (running.checkpoint && !has_details_of(*running.checkpoint)) {
     running.checkpoint = running.earlier_checkpoint;
   }
@@ -106,11 +108,7 @@ void Batches::review_offers() {
 void Batches::keep(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest) {
   batches_[batch].scope.reset();
   batches_[batch].checkpoint = batches_[batch].earlier_checkpoint = nullptr;
-  batches_[batch].is_on_fast_path = false;
-  running_hard_tasks_ -= std::exchange(batches_[batch].running_hard_tasks, 0);
-  std::erase(waiting_batches_, batch);
-  std::erase_if(waiting_, [batch](const HardTask& hard_task) { return hard_task.batch == batch; });
-  start_waiting();
+  windows_.drop(batch);
   batches_[batch].manifest.set(std::move(manifest));
 }
 
@@ -166,27 +164,12 @@ void Batches::stepped(Conducted& conducted, solver::Step& step) {
   if (has_ended || !settles_) {
     std::ranges::move(std::exchange(conducted.unsettled, {}), std::back_inserter(running.parts));
   }
-  if (has_ended && conducted.is_hard_task) {
-    --running.running_hard_tasks;
-    --running_hard_tasks_;
-  }
   running.fast_path_drivers -= has_ended && conducted.is_fast_path ? 1 : 0;
-  bool leaves_fast_path = has_ended && !conducted.is_hard_task;
-  for (auto& task : step.hard_tasks) {
+  for (const auto& task : step.hard_tasks) {
     ++running.drivers;
     running.fast_path_drivers += task->is_fast_path() ? 1 : 0;
-    if (task->is_fast_path() && std::exchange(leaves_fast_path, false)) {
-      conduct(batch, std::move(task), false);
-    } else {
-      solve_.host.outbox.count("hard_outage");
-      waiting_.push_back({batch, std::move(task)});
-      if (running_hard_tasks_ + std::ssize(waiting_) > most_hard_tasks()) {
-        solve_.host.outbox.count("hard_outage_waited");
-      }
-    }
   }
-  running.is_on_fast_path = running.is_on_fast_path && !leaves_fast_path;
-  start_waiting();
+  const bool leaves_fast_path = windows_.stepped(batch, conducted.is_hard_task, step);
   if (has_ended && --running.drivers == 0) {
     running.scope->compute(
         Urgency::critical, [parts = std::exchange(running.parts, {})] { return share(merged(parts)); },
@@ -216,33 +199,6 @@ void Batches::checkpoint_soon(std::uint32_t batch) {
       tell(solve_.host.outbox.siblings(), batch, *running.checkpoint, false);
     }
   });
-}
-
-bool Batches::holds_back_hard_tasks() const {
-  return solve_.host.runtime.now() - began_at_ > share_of_the_head_start * (solve_.deadline - began_at_) &&
-         std::ranges::any_of(batches_, [](const auto& each) { return each.second.is_on_fast_path; });
-}
-
-int Batches::most_hard_tasks() const {
-  const SolveHost& host = solve_.host;
-  const bool is_idle = host.peers.reaches_far() && host.runtime.load() < 1;
-  return is_idle ? far_hard_task_window : hard_task_window * windows_at(host, host.self.center);
-}
-
-void Batches::start_waiting() {
-  const auto is_on_fast_path = [](const auto& each) { return each.second.is_on_fast_path; };
-  auto batches = static_cast<int>(std::ranges::count_if(batches_, is_on_fast_path));
-  for (; !waiting_batches_.empty() && (batches == 0 || has_room_for({batches + 1, running_hard_tasks_}, solve_.host));
-       waiting_batches_.pop_front(), ++batches) {
-    start(waiting_batches_.front());
-  }
-  for (; !waiting_.empty() && running_hard_tasks_ < most_hard_tasks() && !holds_back_hard_tasks() &&
-         (running_hard_tasks_ == 0 || has_room_for({batches, running_hard_tasks_ + 1}, solve_.host));
-       waiting_.pop_front()) {
-    ++running_hard_tasks_;
-    ++batches_[waiting_.front().batch].running_hard_tasks;
-    conduct(waiting_.front().batch, std::move(waiting_.front().driver), true);
-  }
 }
 
 void Batches::tell(std::span<const ReplicaId> siblings, std::uint32_t batch, const peer::Manifest& manifest,

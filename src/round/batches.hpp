@@ -1,27 +1,15 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <map>
 #include <set>
 #include <vector>
 
+#include "round/driver_windows.hpp"
 #include "round/exchange.hpp"
 #include "round/solve.hpp"
 
 namespace tieline::round {
-
-/// The batches that a lead has under way at one replica: enough to keep it busy across wide-area round trips, and few
-/// enough to bound memory.
-inline constexpr int batch_window = 6;
-/// Where no peer is far, a long list gets more than this only while cores are idle. Otherwise they would only take
-/// memory.
-inline constexpr int least_batch_window = 2;
-/// The same for the hard-outage tasks that a replica conducts. Each has one question open at each center, so this also
-/// bounds the bytes in flight, and the work that one owner can queue at the others.
-inline constexpr int hard_task_window = 8;
-/// Across a wide area they mostly wait for round trips, so more are let in while cores are idle.
-inline constexpr int far_hard_task_window = 32;
 
 /// A center's one worker keeps a list that fits one window. Of a longer one its failure would take too much, and
 /// preparing the area at its siblings hardly counts. But among many centers each would hold all their equivalents.
@@ -29,18 +17,10 @@ inline bool divides_batches(const SolveHost& host, const solver::AreaSolver& sol
   return !host.has_one_worker(host.self.center) || (solver.batch_count() > batch_window && !host.has_many_centers());
 }
 
-/// A worker that keeps all batches has the windows of all its center's replicas.
-inline int windows_at(const SolveHost& host, CenterId center) {
-  const bool may_keep_all =
-      host.has_one_worker(center) && (center != host.self.center || !host.liveness.divides_batches());
-  return may_keep_all ? static_cast<int>(host.membership.at(center).replicas) : 1;
-}
-
 /// Conducts the batches of this center's outages that a lead gives to this replica, each at most once.
 class Batches {
  public:
-  Batches(const Solve& solve, Later<solver::OutageOwner>& owner, bool settles, Task room_made)
-      : solve_(solve), owner_(owner), settles_(settles), room_made_(std::move(room_made)) {}
+  Batches(const Solve& solve, Later<solver::OutageOwner>& owner, bool settles, Task room_made);
 
   void serve(const Duty& duty);
   /// That replica has finished it. It counts once this center's details for it have come, and not if the worker fails
@@ -72,14 +52,7 @@ class Batches {
     bool checkpoint_is_due = false;
     int drivers = 0;  ///< Running or waiting, like the next.
     int fast_path_drivers = 0;
-    int running_hard_tasks = 0;
-    bool is_on_fast_path = false;
     std::unique_ptr<Scope> scope;  ///< Ends as soon as any replica has finished the batch.
-  };
-
-  struct HardTask {
-    std::uint32_t batch = 0;
-    std::shared_ptr<solver::SolveDriver> driver;
   };
 
   /// One driver of a batch.
@@ -103,10 +76,6 @@ class Batches {
   void conduct(std::uint32_t batch, std::shared_ptr<solver::SolveDriver> driver, bool is_hard_task);
   void stepped(Conducted& conducted, solver::Step& step);
   void checkpoint_soon(std::uint32_t batch);
-  [[nodiscard]] bool holds_back_hard_tasks() const;
-  [[nodiscard]] int most_hard_tasks() const;
-  /// One of each kind is always let in, so a want of memory costs only time.
-  void start_waiting();
   void tell(std::span<const ReplicaId> siblings, std::uint32_t batch, const peer::Manifest& manifest, bool is_finished);
   void finish(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest);
 
@@ -114,14 +83,11 @@ class Batches {
   Later<solver::OutageOwner>& owner_;
   bool settles_;
   Task room_made_;
-  Instant began_at_ = solve_.host.runtime.now();
   std::set<std::uint32_t> past_fast_path_;
   std::map<std::uint32_t, Batch> batches_;
   std::map<std::uint32_t, Offered> offers_;
-  std::deque<std::uint32_t> waiting_batches_;
-  std::deque<HardTask> waiting_;
+  DriverWindows windows_;
   AnswerCredit credit_{solve_.cancellation};
-  int running_hard_tasks_ = 0;
 };
 
 }  // namespace tieline::round

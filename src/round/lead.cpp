@@ -9,6 +9,12 @@
 #include "round/regions.hpp"
 
 namespace tieline::round {
+namespace {
+
+/// Batches wait for answers in bursts, so at a mean load of 1 some cores still idle.
+constexpr double ample_load = 1.5;
+
+}  // namespace
 
 void Lead::serve(const Duty& duty) {
   if (joined_.claim()) {
@@ -38,6 +44,7 @@ void Lead::start(std::shared_ptr<const solver::AreaSolver> solver) {
   places_.resize(given_.size());
   if (solver_->batch_count() > batch_window * running_.size() && !solve_.host.peers.reaches_far()) {
     window_ = least_window_ = least_batch_window;
+    most_window_ = widest_batch_window;
   }
   dispatch();
 }
@@ -81,7 +88,7 @@ void Lead::dispatch() {
   for (auto& left : waiting) {
     for (; !left.empty(); left.pop_back()) {
       const std::uint32_t idlest = std::ranges::min(
-          replicas, {}, [this](std::uint32_t index) { return has_room(index) ? running_[index] : batch_window; });
+          replicas, {}, [this](std::uint32_t index) { return has_room(index) ? running_[index] : window_; });
       if (!has_room(idlest)) {
         break;
       }
@@ -113,7 +120,7 @@ void Lead::give(std::uint32_t replica, std::uint32_t batch) {
 void Lead::free_place(std::uint32_t batch) {
   if (const std::optional<std::uint32_t> replica = std::exchange(places_[batch], std::nullopt)) {
     --running_[*replica];
-    window_ = std::clamp(window_ + (solve_.host.runtime.load() < 1 ? 1 : -1), least_window_, batch_window);
+    window_ = std::clamp(window_ + (solve_.host.runtime.load() < ample_load ? 1 : -1), least_window_, most_window_);
   }
 }
 

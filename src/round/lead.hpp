@@ -42,6 +42,7 @@ class Lead {
   bool finished_ = false;
   int window_ = batch_window;
   int least_window_ = batch_window;
+  int most_window_ = batch_window;
   Later<Joined> joined_;
 };
 

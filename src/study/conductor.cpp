@@ -84,7 +84,7 @@ Conductor::Conductor(const Context& context, Runtime& runtime, Order order, Inst
 }
 
 // One center's studies go to the same replica of another, which can therefore count them. Among many centers only the
-// home of the first batch is sure to have the last equivalents.
+// home of the first batch is sure to have the last equivalents, and on one machine only it remembers the outages.
 //
 // An attempt may have been lost to a cut between two delegates, which the conductor cannot see. So all move on
 // together, which keeps them at one site where centers share sites. If that fails too, each is drawn by itself.
@@ -92,7 +92,7 @@ std::uint32_t Conductor::delegate_in(const Center& center, int lost_attempts) co
   if (center.id == host_.self.center) {
     return host_.self.index;
   }
-  const std::uint64_t usual = order_->absent().empty() ? raw(host_.self.center) : 0;
+  const std::uint64_t usual = order_->absent().empty() && !host_.has_one_worker(center.id) ? raw(host_.self.center) : 0;
   return (lost_attempts < attempts_in_step ? usual + lost_attempts : host_.runtime.random()) % center.replicas;
 }
 

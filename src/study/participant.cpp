@@ -17,9 +17,6 @@
 namespace tieline::study {
 namespace {
 
-/// Drivers under way at once. Each has one question open at each center.
-constexpr int most_running = 6;
-
 void add_answers_of(CenterId center, const peer::Manifest& whole, peer::Manifest& part) {
   for (const peer::UsedAnswer& used : whole.used()) {
     if (CenterId{used.center()} == center) {
@@ -427,29 +424,27 @@ void Participant::own(const Delegates::Responses& equivalents, bool others_chang
   });
 }
 
-// Batches go first, since only hard outages can be cut short at the deadline.
 void Participant::start_drivers() {
-  for (; running_ < most_running && next_batch_ < inputs_->solver->batch_count(); ++running_) {
+  const auto start = [this](std::uint32_t batch) {
     delegates_.scope().compute(
-        Urgency::long_chain, [owner = owner_, batch = next_batch_++] { return owner->conduct(batch); },
-        [this](auto driver) { drive(std::move(driver)); }, host_.refusing("a batch", lost_));
-  }
-  for (; running_ < most_running && !waiting_.empty(); ++running_) {
-    drive(std::move(waiting_.front()));
-    waiting_.pop_front();
-  }
-  if (running_ == 0) {
-    confirm();
+        Urgency::long_chain, [owner = owner_, batch] { return owner->conduct(batch); },
+        [this, batch](auto driver) { drive(batch, std::move(driver), false); }, host_.refusing("a batch", lost_));
+  };
+  windows_.emplace(host_, deadline_, round::batch_window,
+                   round::DriverWindows::Events{start, std::bind_front(&Participant::drive, this)});
+  for (std::uint32_t batch = 0; batch < inputs_->solver->batch_count(); ++batch) {
+    windows_->add(batch);
   }
 }
 
-void Participant::drive(std::shared_ptr<solver::SolveDriver> driver) {
-  const auto stepped = [this](solver::Step& step, solver::AnswerId id, std::optional<std::string> detail) {
+void Participant::drive(std::uint32_t batch, std::shared_ptr<solver::SolveDriver> driver, bool is_hard_task) {
+  const auto stepped = [=, this](solver::Step& step, solver::AnswerId id, std::optional<std::string> detail) {
     own_area().keep(id, std::move(detail));
     solver::merge(finished_, step.finished);
-    std::ranges::move(step.hard_tasks, std::back_inserter(waiting_));
-    running_ -= step.questions.empty() ? 1 : 0;
-    start_drivers();
+    windows_->stepped(batch, is_hard_task, step);
+    if (windows_->is_empty()) {
+      confirm();
+    }
   };
   delegates_.drive(std::move(driver), false, stepped);
 }

@@ -1,10 +1,11 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "round/cancellation_timer.hpp"
+#include "round/driver_windows.hpp"
 #include "study/delegates.hpp"
 #include "study/inherited_outages.hpp"
 #include "study/inputs.hpp"
@@ -27,7 +28,7 @@ class Participant {
   Participant(const Context& context, Runtime& runtime, Notes& forecasts, const Duty& join, Order order);
   Participant(const Participant&) = delete;
   Participant& operator=(const Participant&) = delete;
-  ~Participant() { host_.discard(std::move(inputs_), std::move(owner_), std::move(waiting_)); }
+  ~Participant() { host_.discard(std::move(inputs_), std::move(owner_)); }
 
   [[nodiscard]] bool has_joined() const { return inputs_ != nullptr; }
   [[nodiscard]] const std::shared_ptr<const Inputs>& inputs() const { return inputs_; }
@@ -78,7 +79,7 @@ class Participant {
   void begin_outages(const peer::StudyBase& base);
   void own(const Delegates::Responses& equivalents, bool others_changed);
   void start_drivers();
-  void drive(std::shared_ptr<solver::SolveDriver> driver);
+  void drive(std::uint32_t batch, std::shared_ptr<solver::SolveDriver> driver, bool is_hard_task);
   void confirm();
   void serve_manifest(const Duty& duty);
   void gather_manifests(std::function<void(Delegates::Responses)> done);
@@ -116,9 +117,7 @@ class Participant {
   std::shared_ptr<const LastSolution> last_;  ///< If the study is advisory.
   Delegates::Responses equivalents_;          ///< Likewise, or if it is a comparison.
   std::shared_ptr<const solver::OutageOwner> owner_;
-  std::size_t next_batch_ = 0;
-  std::deque<std::shared_ptr<solver::SolveDriver>> waiting_;  ///< Hard outages.
-  int running_ = 0;
+  std::optional<round::DriverWindows> windows_;
   peer::Manifest finished_;
   Later<peer::Manifest> manifest_;  ///< Once every area has confirmed it.
   bool seeks_doubts_ = false;
