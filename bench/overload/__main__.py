@@ -12,7 +12,7 @@ from pathlib import Path
 
 from bench.cli import positive, run_command
 from bench.measure import Figures, Run
-from bench.overload.rig import Means, Rig
+from bench.overload.rig import Layout, Means, Rig
 from bench.workload import Workload
 from harness.federation import Program
 from harness.physics import Rules
@@ -30,7 +30,10 @@ def means(text: str) -> Means:
 def options() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser("python3 -m bench.overload", description=__doc__)
     parser.add_argument("--tieline", type=Path, default="build/bin/tieline", help="the program, of any commit")
-    parser.add_argument("--centers", type=positive, default=100, help="of three replicas each (%(default)s)")
+    parser.add_argument("--centers", type=positive, default=100, help="how many (%(default)s)")
+    parser.add_argument("--replicas", type=positive, default=3, help="in each center (%(default)s)")
+    parser.add_argument("--study", type=Path, help="one with so many areas, in place of a synthetic one")
+    parser.add_argument("--narrow-every", type=positive, default=0, help="so-many-th link: a tenth as fast, and 150 ms")
     parser.add_argument("--start", type=means, default="0.5:100", help="CORES:MBIT_S of each at first (%(default)s)")
     parser.add_argument(
         "--steps",
@@ -64,10 +67,13 @@ def measuring(rig: Rig, name: str, figures: Figures) -> Iterator[Figures]:
 
 
 def benchmark(arguments: argparse.Namespace, scratch: Path) -> Figures:
-    program, study, centers = Program(arguments.tieline.resolve()), scratch / "study", arguments.centers
+    program, centers = Program(arguments.tieline.resolve()), arguments.centers
+    study = arguments.study or scratch / "study"
     sizes = {"areas": 1, "buses": 60, "ties": 4, "contingencies": 30}
-    program.succeed("synth", study, "--snapshots=4", *(f"--{name}={each * centers}" for name, each in sizes.items()))
-    rig = Rig(program, study, centers, arguments.start, scratch)
+    if arguments.study is None:
+        counts = (f"--{name}={each * centers}" for name, each in sizes.items())
+        program.succeed("synth", study, "--snapshots=4", *counts)
+    rig = Rig(program, study, centers, arguments.start, scratch, Layout(arguments.replicas, arguments.narrow_every))
     began_s = rig.controls.now_s()
     rig.start_all(one_by_one=arguments.gently)
     start = {"healthy_s": rig.controls.now_s() - began_s, "cpu_s": sum(map(Replica.cpu_s, rig.replicas))}

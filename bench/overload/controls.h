@@ -12,6 +12,9 @@
 
 #define NS_PER_S 1000000000
 
+enum { client = 1, first_center = 2 };     // Hosts, as in the last two bytes of their addresses.
+enum { narrow_delay_ns = 55 * 1000 * 1000 };  // Each way.
+
 // From `real_ns` on, the slowed clock runs on from `slowed_ns`.
 struct Pace {
   int64_t real_ns;
@@ -25,6 +28,7 @@ struct Controls {
   int64_t round_trip_ns;
   double link_bytes_per_s;
   double loss;  // The share of the first center's packets, each way.
+  int64_t narrow_every;  // Every so-many-th center has a narrow and distant link. None if it is 0.
   _Atomic int64_t latest;
   struct Pace paces[];
 };
@@ -37,6 +41,10 @@ static inline const struct Controls* map_controls(void) {
   }
   close(file);
   return mapped;
+}
+
+static inline int is_narrow(const struct Controls* controls, int host) {
+  return controls->narrow_every > 0 && host != client && (host - client) % controls->narrow_every == 0;
 }
 
 // A new pace is written ahead of its time, so that no clock jumps.

@@ -8,19 +8,20 @@ import time
 from datetime import UTC, datetime
 from pathlib import Path
 
-HEAD, PACE = struct.Struct("qqddq"), struct.Struct("qqd")
+HEAD, PACE = struct.Struct("qqddqq"), struct.Struct("qqd")
 MOST_PACES = 256
 NOTICE_S = 0.2
 
 
 class Controls:
-    def __init__(self, file: Path, round_trip_s: float, slowdown: float, mbit_s: float) -> None:
+    def __init__(self, file: Path, round_trip_s: float, slowdown: float, mbit_s: float, narrow_every: int) -> None:
         file.write_bytes(bytes(HEAD.size + MOST_PACES * PACE.size))
         with file.open("r+b") as opened:
             self._shared = mmap.mmap(opened.fileno(), 0)
         self.environment = {"TIELINE_RIG_CONTROLS": str(file)}
         now_ns = time.monotonic_ns()
         self._wall_minus_monotonic_ns, self._round_trip_ns = time.time_ns() - now_ns, round(round_trip_s * 1e9)
+        self._narrow_every = narrow_every
         self._paces = [(now_ns, now_ns, slowdown)]
         self._write(mbit_s, 0)
 
@@ -37,7 +38,8 @@ class Controls:
         latest = len(self._paces) - 1
         at = HEAD.size + latest * PACE.size
         self._shared[at : at + PACE.size] = PACE.pack(*self._paces[latest])
-        head = HEAD.pack(self._wall_minus_monotonic_ns, self._round_trip_ns, mbit_s * 1e6 / 8, loss, latest)
+        links = (self._round_trip_ns, mbit_s * 1e6 / 8, loss, self._narrow_every)
+        head = HEAD.pack(self._wall_minus_monotonic_ns, *links, latest)
         self._shared[: HEAD.size] = head
 
     def change(self, slowdown: float, mbit_s: float, loss: float) -> None:

@@ -18,7 +18,6 @@ from bench.wide.remote import RemoteFederation, RemoteReplica
 from harness.federation import Program
 from harness.replica import Refused, Replica, at_once
 
-REPLICAS = 3
 ROUND_TRIP_S = 0.04
 GIVE_UP_S = 90
 """By the slowed clock, for a start or an outcome."""
@@ -34,21 +33,34 @@ class Means:
     """The share of the first center's packets that are lost, each way."""
 
 
+@dataclass(frozen=True)
+class Layout:
+    replicas: int = 3
+    narrow_every: int = 0
+    """Every so-many-th center has a tenth of the link, and is 150 ms away. All links are then capped each way."""
+
+
+USUAL_LAYOUT = Layout()
+
+
 class Rig(RemoteFederation):
     """Its processes end with this one's namespace of process IDs."""
 
-    def __init__(self, program: Program, study: Path, centers: int, means: Means, scratch: Path) -> None:
+    def __init__(
+        self, program: Program, study: Path, centers: int, means: Means, scratch: Path, layout: Layout = USUAL_LAYOUT
+    ) -> None:
         self._center_count = centers
         # The switch and the client keep a core, or the network would slow down along with the replicas.
         own_core, *self._cores = sorted(os.sched_getaffinity(0))
         if not self._cores:
             raise Refused("the rig needs two cores or more")
         os.sched_setaffinity(0, {own_core})
-        self.controls = Controls(scratch / "controls", ROUND_TRIP_S, self._slowdown(means), means.mbit_s)
+        slowdown = self._slowdown(means)
+        self.controls = Controls(scratch / "controls", ROUND_TRIP_S, slowdown, means.mbit_s, layout.narrow_every)
         self.network = Network(centers, scratch, self.controls.environment)
         hosts, folder = scratch / "hosts", scratch / "federation"
-        hosts.write_text("".join(f"{address(host)}\n" * REPLICAS for host in self.network.hosts))
-        program.succeed("split", study, folder, "--hosts", hosts, "--replicas", REPLICAS, "--base-port", 10000)
+        hosts.write_text("".join(f"{address(host)}\n" * layout.replicas for host in self.network.hosts))
+        program.succeed("split", study, folder, "--hosts", hosts, "--replicas", layout.replicas, "--base-port", 10000)
         super().__init__(folder)
         self.program = program
         self._preloaded = {"LD_PRELOAD": str(compiled("slow_clock.c", scratch, "-shared", "-fPIC"))}
@@ -123,6 +135,12 @@ class Rig(RemoteFederation):
         while (outcome := replica.get(path))["state"] not in ("published", "incomplete"):
             self._expect_before(give_up_s, f"snapshot {snapshot} has no outcome")
         return outcome, replica.solution(snapshot, outcome)
+
+    def _submit_and_read_at_either(
+        self, replica: Replica, snapshot: int, measured_at: str, body: bytes
+    ) -> tuple[Any, bytes]:
+        """The wait before a client turns to a sibling is not slowed."""
+        return self.submit_and_read(replica, snapshot, measured_at, body)
 
     def totals(self) -> Counter[str]:
         """Every metric, summed over the replicas."""

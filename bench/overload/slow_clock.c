@@ -75,11 +75,11 @@ static const int timed_options[timed_option_count] = {TCP_USER_TIMEOUT, TCP_KEEP
 static struct Limits {
   int values[timed_option_count];
   double slowdown;
-  int crosses_the_switch;
+  int64_t round_trip_ns;
 } limits[most_sockets];
 
 // A listener's socket has IPv6 addresses, which end in the IPv4 ones.
-static int has_another_host_for_peer(int socket) {
+static int64_t round_trip_of(int socket) {
   union {
     struct sockaddr any;
     struct sockaddr_in v4;
@@ -87,8 +87,11 @@ static int has_another_host_for_peer(int socket) {
   } own = {0}, peer = {0};
   getsockname(socket, &own.any, &(socklen_t){sizeof own});
   getpeername(socket, &peer.any, &(socklen_t){sizeof peer});
-  return own.any.sa_family == AF_INET ? own.v4.sin_addr.s_addr != peer.v4.sin_addr.s_addr
-                                      : own.v6.sin6_addr.s6_addr32[3] != peer.v6.sin6_addr.s6_addr32[3];
+  const int is_v4 = own.any.sa_family == AF_INET;
+  const int from = (uint16_t)ntohl(is_v4 ? own.v4.sin_addr.s_addr : own.v6.sin6_addr.s6_addr32[3]);
+  const int to = (uint16_t)ntohl(is_v4 ? peer.v4.sin_addr.s_addr : peer.v6.sin6_addr.s6_addr32[3]);
+  const int narrow_ends = is_narrow(controls(), from) + is_narrow(controls(), to);
+  return from == to ? 0 : controls()->round_trip_ns + 2 * narrow_ends * narrow_delay_ns;
 }
 
 static int set_real_option(int socket, int level, int option, const void* value, socklen_t size) {
@@ -111,7 +114,7 @@ int setsockopt(int socket, int level, int option, const void* value, socklen_t s
   }
   if (level == IPPROTO_TCP && socket >= 0 && socket < most_sockets) {
     if (option == TCP_NODELAY) {  // The first that a new connection sets.
-      limits[socket] = (struct Limits){.slowdown = slowdown(), .crosses_the_switch = has_another_host_for_peer(socket)};
+      limits[socket] = (struct Limits){.slowdown = slowdown(), .round_trip_ns = round_trip_of(socket)};
     }
     for (int index = 0; index < timed_option_count; ++index) {
       if (option == timed_options[index]) {
@@ -133,7 +136,7 @@ int getsockopt(int socket, int level, int option, void* value, socklen_t* size) 
   const double factor = slowdown();
   struct tcp_info* info = value;
   // The kernel's least may be from another pace.
-  info->tcpi_min_rtt = limits[socket].crosses_the_switch ? controls()->round_trip_ns / 1000 : 0;
+  info->tcpi_min_rtt = limits[socket].round_trip_ns / 1000;
   info->tcpi_rtt /= factor;
   info->tcpi_last_data_recv /= factor;
   info->tcpi_last_ack_recv /= factor;

@@ -1,6 +1,7 @@
 // Carries IPv4 packets between tunnels, whose descriptors are its arguments. The last two bytes of an address count
 // the tunnels from 1. The first is the client's, which has no delay and no limit. What the others send to each other
-// leaves at their link's rate, behind a buffer that overflows, and then takes half a round trip.
+// leaves at their link's rate, behind a buffer that overflows, and then takes half a round trip. Where some
+// links are narrow, each packet then crosses its receiver's link in the same way.
 
 #include <stdio.h>
 #include <string.h>
@@ -8,9 +9,10 @@
 
 #include "controls.h"
 
-enum { most_hosts = 1024, client = 1, first_center = 2 };
+enum { most_hosts = 1024 };
 enum { longest_packet = 1 << 16, packets_per_turn = 64, destination_at = 18 };
 static const int64_t buffer_ns = NS_PER_S / 10;
+static const int narrow_times_slower = 10;
 static const int64_t longest_lag_ns = NS_PER_S / 2;
 
 struct Packet {
@@ -21,11 +23,16 @@ struct Packet {
   unsigned char bytes[];
 };
 
-static struct Host {
-  int tunnel;
+struct Queue {
   int64_t free_at_ns;
   struct Packet* first;
   struct Packet* last;
+};
+
+static struct Host {
+  int tunnel;
+  struct Queue out;
+  struct Queue in;
 } hosts[most_hosts];
 static int host_count;
 static const struct Controls* controls;
@@ -41,18 +48,26 @@ static void deliver(int to, const unsigned char* bytes, size_t size) {
   (void)!write(hosts[to].tunnel, bytes, size);
 }
 
-static void carry(struct Host* from, int to, const unsigned char* bytes, size_t size) {
-  const int64_t now = now_ns();
-  if (from->free_at_ns > now + buffer_ns) {
+// It crosses the link of `host` from its due time on, unless the buffer is full, and then takes `delay_ns`.
+static void carry(int host, struct Queue* queue, struct Packet* packet, int64_t delay_ns) {
+  if (queue->free_at_ns > packet->due_ns + buffer_ns) {
+    free(packet);
     return;
   }
-  const int64_t crossing_ns = (int64_t)((double)size * NS_PER_S / controls->link_bytes_per_s);
-  from->free_at_ns = (from->free_at_ns > now ? from->free_at_ns : now) + crossing_ns;
+  const double bytes_per_s = controls->link_bytes_per_s / (is_narrow(controls, host) ? narrow_times_slower : 1);
+  const int64_t crossing_ns = (int64_t)((double)packet->size * NS_PER_S / bytes_per_s);
+  queue->free_at_ns = (queue->free_at_ns > packet->due_ns ? queue->free_at_ns : packet->due_ns) + crossing_ns;
+  packet->due_ns = queue->free_at_ns + delay_ns + (is_narrow(controls, host) ? narrow_delay_ns : 0);
+  packet->next = NULL;
+  *(queue->first ? &queue->last->next : &queue->first) = packet;
+  queue->last = packet;
+}
+
+static void send_from(int from, int to, const unsigned char* bytes, size_t size) {
   struct Packet* packet = malloc(sizeof *packet + size);
-  *packet = (struct Packet){.due_ns = from->free_at_ns + controls->round_trip_ns / 2, .to = to, .size = size};
+  *packet = (struct Packet){.due_ns = now_ns(), .to = to, .size = size};
   memcpy(packet->bytes, bytes, size);
-  *(from->first ? &from->last->next : &from->first) = packet;
-  from->last = packet;
+  carry(from, &hosts[from].out, packet, controls->round_trip_ns / 2);
 }
 
 // Whether that was all that the tunnel had.
@@ -67,7 +82,7 @@ static int take_from(int from) {
     if (from == client || to == client) {
       deliver(to, bytes, size);
     } else if ((from != first_center && to != first_center) || drand48() >= controls->loss) {
-      carry(&hosts[from], to, bytes, size);
+      send_from(from, to, bytes, size);
     }
   }
   return size <= 0;
@@ -82,12 +97,16 @@ static void note_caught_up(int64_t now) {
   last_ns = now;
 }
 
-static void deliver_due(struct Host* from, int64_t now) {
-  while (from->first && from->first->due_ns <= now) {
-    struct Packet* packet = from->first;
-    from->first = packet->next;
-    deliver(packet->to, packet->bytes, packet->size);
-    free(packet);
+static void pass_on_due(struct Queue* queue, int64_t now, int has_arrived) {
+  while (queue->first && queue->first->due_ns <= now) {
+    struct Packet* packet = queue->first;
+    queue->first = packet->next;
+    if (has_arrived) {
+      deliver(packet->to, packet->bytes, packet->size);
+      free(packet);
+    } else {
+      carry(packet->to, &hosts[packet->to].in, packet, 0);
+    }
   }
 }
 
@@ -110,7 +129,8 @@ int main(int count, char** words) {
       note_caught_up(now);
     }
     for (int host = client; host <= host_count; ++host) {
-      deliver_due(&hosts[host], now);
+      pass_on_due(&hosts[host].out, now, controls->narrow_every == 0);
+      pass_on_due(&hosts[host].in, now, 1);
     }
     usleep(500);  // Waking for every packet would take a core from the replicas.
   }
