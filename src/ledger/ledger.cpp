@@ -466,10 +466,13 @@ class Replica final : public Ledger {
     if (!accepted_at_ || !context_.log.votes().has_accepted()) {
       return false;
     }
-    const Duration wait = context_.crowd() == 1 ? tick_interval
-                                                : (1 + context_.turn_of(context_.self, position())) *
-                                                      (tick_interval + context_.round_trip);
-    return context_.runtime.now() - std::max(*accepted_at_, vote_heard_at_) >= wait;
+    const Duration waited = context_.runtime.now() - std::max(*accepted_at_, vote_heard_at_);
+    if (context_.crowd() == 1) {
+      return waited >= tick_interval;
+    }
+    const int turns = 1 + context_.turn_of(context_.self, position());
+    return waited >=
+           turns * (tick_interval + context_.round_trip) + time_down_a_tree(context_, context_.log.votes().accepted());
   }
 
   void tick() {

@@ -12,19 +12,34 @@ using namespace std::chrono_literals;
 constexpr Duration usual_byte = 80ns;
 /// Copies that take longer than this to leave are worth a further hop.
 constexpr Duration usual_hop = 30ms;
+/// On one of 4 Mbit/s.
+constexpr Duration narrow_byte = 2us;
+
+std::int64_t bytes_of(const peer::Proposal& proposal) {
+  return static_cast<std::int64_t>(proposal.ByteSizeLong());
+}
+
+std::int64_t branches_for(const peer::Proposal& proposal, std::int64_t all) {
+  return all * bytes_of(proposal) * usual_byte <= usual_hop ? all : std::lround(std::sqrt(all));
+}
 
 }  // namespace
 
+Duration time_down_a_tree(const Context& context, const peer::Proposal& proposal) {
+  const auto all = std::ssize(context.membership.centers) - 1;
+  const auto branches = branches_for(proposal, all);
+  return branches == all ? Duration() : 2 * branches * bytes_of(proposal) * narrow_byte;
+}
+
 Duration spread(const Context& context, const peer::Proposal& proposal, std::span<const ReplicaId> delegates) {
-  const Duration one_copy = static_cast<std::int64_t>(proposal.ByteSizeLong()) * usual_byte;
   const auto all = std::ssize(delegates);
-  const auto branches = all * one_copy <= usual_hop ? all : std::lround(std::sqrt(all));
+  const auto branches = branches_for(proposal, all);
   peer::LedgerMessage message;
   *message.mutable_accept() = proposal;
   message.mutable_route();
   if (branches == all) {
     context.send(delegates, std::move(message));
-    return all * one_copy;
+    return all * bytes_of(proposal) * usual_byte;
   }
   context.count("ledger_proposal_sent_down_a_tree");
   for (std::int64_t branch = 0; branch < branches; ++branch) {
@@ -34,7 +49,7 @@ Duration spread(const Context& context, const peer::Proposal& proposal, std::spa
     }
     context.send(delegates[branch], message);
   }
-  return 2 * branches * one_copy + context.round_trip;
+  return time_down_a_tree(context, proposal) + context.round_trip;
 }
 
 ReplicaId Relay::pass_on(ReplicaId from, const peer::LedgerMessage& message) const {

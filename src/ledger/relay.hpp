@@ -12,6 +12,9 @@ namespace tieline::ledger {
 
 /// Sends it to one delegate of each center, by way of a few of them if it is long. Gives the time that this may add.
 Duration spread(const Context& context, const peer::Proposal& proposal, std::span<const ReplicaId> delegates);
+/// What the copies of a long proposal may take on narrow links, where they queue out of their proposer's sight. Whoever
+/// loses patience sooner only adds to them.
+Duration time_down_a_tree(const Context& context, const peer::Proposal& proposal);
 
 /// A delegate's part.
 class Relay {

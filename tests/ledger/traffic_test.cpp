@@ -19,6 +19,8 @@ class Traffic : public testing::Test {
  protected:
   struct Cost {
     std::uint64_t messages = 0;
+    std::uint64_t ballots = 0;
+    std::uint64_t bytes = 0;
     std::uint64_t busiest_bytes = 0;  ///< Sent by one center.
     Duration time{};
   };
@@ -55,6 +57,7 @@ class Traffic : public testing::Test {
     cluster.network().tap([&](ReplicaId from, ReplicaId to, const peer::LedgerMessage& message) {
       if (from.center != to.center) {
         ++cost.messages;
+        cost.bytes += message.ByteSizeLong();
         bytes[from.center] += message.ByteSizeLong();
       }
     });
@@ -73,9 +76,10 @@ class Traffic : public testing::Test {
     cluster.world().run_for(1s);
     cluster.network().tap({});
     cost.busiest_bytes = std::ranges::max(bytes | std::views::values);
-    fmt::print("{:<24} {:>8} messages {:>5} ballots {:>9.3f} MB from the busiest center {:>7} ms\n", what,
-               cost.messages, ballots() - ballots_before, 1e-6 * static_cast<double>(cost.busiest_bytes),
-               cost.time / 1ms);
+    cost.ballots = ballots() - ballots_before;
+    fmt::print("{:<24} {:>8} messages {:>5} ballots {:>9.3f} MB, {:>9.3f} from the busiest center {:>7} ms\n", what,
+               cost.messages, cost.ballots, 1e-6 * static_cast<double>(cost.bytes),
+               1e-6 * static_cast<double>(cost.busiest_bytes), cost.time / 1ms);
     std::fflush(stdout);
     cluster.world().run_for(6s);
     return cost;
@@ -153,6 +157,20 @@ TEST_F(Traffic, GrowsWithTheReplicasAndNotWithTheirPairs) {
   for (const Cost& cost : solutions) {
     EXPECT_LT(cost.messages, 6 * replicas);
     EXPECT_LT(cost.busiest_bytes, solution(1).ByteSizeLong() * centers() / 4);
+  }
+}
+
+// Phase 1 shows only how long short messages take.
+TEST_F(Traffic, SendsALongRecordOnceOverNarrowLinks) {
+  start();
+  declare_everywhere();
+  const std::uint64_t one_to_each = solution(1).ByteSizeLong() * centers();
+  std::uint64_t snapshot = 0;
+  for (const double bytes_per_s : {3e6, 1.25e6, 0.3e6}) {
+    cluster.world().conditions().link_bytes_per_s = bytes_per_s;
+    const Cost cost = publish(fmt::format("at {} Mbit/s", 8e-6 * bytes_per_s), ++snapshot);
+    EXPECT_LT(cost.bytes, 2 * one_to_each);
+    EXPECT_LT(cost.busiest_bytes, one_to_each / 4);
   }
 }
 
