@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <optional>
+
 namespace tieline::node {
 namespace {
 
@@ -9,12 +11,14 @@ using namespace std::chrono_literals;
 
 class CapacityTest : public ::testing::Test {
  protected:
-  /// Gives the estimate afterwards.
-  double deliver(double bytes_per_s, double resent_share, Duration lasting) {
+  /// Gives the estimate afterwards. Without `owed_bytes`, as much is under way as the estimate allows.
+  double deliver(double bytes_per_s, double resent_share, Duration lasting,
+                 std::optional<std::int64_t> owed_bytes = {}) {
     for (const Instant end = totals_.at + lasting; totals_.at < end;) {
       totals_.at += 4ms;
       totals_.delivered_bytes += static_cast<std::int64_t>(0.004 * bytes_per_s);
       totals_.resent_bytes += static_cast<std::int64_t>(0.004 * bytes_per_s * resent_share);
+      totals_.owed_bytes = owed_bytes.value_or(static_cast<std::int64_t>(0.06 * capacity_.bytes_per_s()));
       capacity_.note(totals_, 60ms);
     }
     return capacity_.bytes_per_s();
@@ -55,6 +59,29 @@ TEST_F(CapacityTest, AllowsSmallerBurstsForLongAfterAnOverflow) {
   EXPECT_LT(burst_bytes(), 0.6 * whole);
   deliver(12e6, 0, 30min);
   EXPECT_EQ(burst_bytes(), whole);
+}
+
+TEST_F(CapacityTest, FallsOnceWhileTheLossesOfOneOverflowAreMadeUpFor) {
+  const double fallen = deliver(1.25e6, 0.3, 64ms);
+  EXPECT_NEAR(fallen, 1.25e6, 1e3);
+  EXPECT_EQ(deliver(1e5, 1, 200ms), fallen);
+}
+
+TEST_F(CapacityTest, DoesNotFallToTheRateOfAReplicaThatHadLittleToSend) {
+  EXPECT_GT(deliver(1e5, 1, 100ms, 10'000), 2e6);
+}
+
+TEST(SharedLosses, AreThoseOfSeveralConnectionsAtOnce) {
+  SharedLosses losses;
+  const int narrow = 0;
+  const int other = 0;
+  const Instant start;
+  EXPECT_FALSE(losses.note(&narrow, start, 100ms));
+  EXPECT_FALSE(losses.note(&narrow, start + 10ms, 100ms));
+  EXPECT_TRUE(losses.note(&other, start + 20ms, 100ms));
+  EXPECT_TRUE(losses.note(&other, start + 30ms, 100ms));
+  EXPECT_FALSE(losses.note(&other, start + 200ms, 100ms));
+  EXPECT_FALSE(losses.note(&narrow, start + 400ms, 100ms));
 }
 
 }  // namespace

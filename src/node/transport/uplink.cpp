@@ -14,6 +14,9 @@ constexpr Duration queue = 15ms;
 constexpr Duration slice = 4ms;
 constexpr std::size_t least_frame_bytes = 1400;
 constexpr std::size_t packet_overhead_bytes = 80;
+/// The part of that which the kernel does not count as delivered. Without it, short messages could never raise the
+/// pace.
+constexpr std::int64_t header_bytes = 52;
 
 }  // namespace
 
@@ -56,11 +59,16 @@ void Uplink::read_sockets(Instant now) {
     return;
   }
   Duration round_trip{};
+  totals_.owed_bytes = 0;
   for (auto& [channel, state] : busy_) {
     const TcpState before = std::exchange(state, channel->tcp_state());
     // A new connection counts from nothing.
     totals_.delivered_bytes += std::max<std::int64_t>(0, state.delivered_bytes - before.delivered_bytes);
-    totals_.resent_bytes += state.overflow_since(before);
+    totals_.owed_bytes += state.unsent_bytes + state.flying_bytes + state.lost_bytes;
+    if (const std::int64_t resent = state.overflow_since(before);
+        resent > 0 && losses_.note(channel, now, 2 * (state.least_round_trip + queue))) {
+      totals_.resent_bytes += resent;
+    }
     round_trip = std::max(round_trip, state.least_round_trip);
   }
   totals_.at = now;
@@ -109,6 +117,7 @@ void Uplink::serve() {
     const double pace = capacity_.bytes_per_s() * (1 + Seconds(queue) / std::max(state.least_round_trip, queue));
     const std::size_t bytes = channel->send(frame_bytes, pace + capacity_.burst_bytes() / Seconds(queue).count());
     state.flying_bytes += static_cast<std::int64_t>(bytes);
+    totals_.delivered_bytes += header_bytes;
     const auto time_for = [pace](double size) { return std::chrono::round<Duration>(Seconds(size / pace)); };
     free_at_ = std::max(free_at_, now - time_for(capacity_.burst_bytes())) +
                time_for(static_cast<double>(bytes + packet_overhead_bytes));

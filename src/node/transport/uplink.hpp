@@ -40,6 +40,7 @@ class Uplink {
   std::map<PeerChannel*, TcpState> busy_;  ///< With something to send, or under way.
   Capacity::Reading totals_;
   Capacity capacity_;
+  SharedLosses losses_;
   Instant free_at_;
 };
 
