@@ -129,6 +129,7 @@
 - [Hubs](network/hubs.md): How do hundreds of replicas reach each other without a connection, and a wake-up, for every pair?
 - [Members as delegates](network/members-as-delegates.md): How do 300 members solve a snapshot without a message for every pair and exchange?
 - [Messages among many centers](network/messages-among-many-centers.md): What did 120 centers spend on messages and connections, and why do all replicas still connect? *Partly superseded.*
+- [Narrow links in a crowd](network/narrow-links-in-a-crowd.md): What fed on its own overload when a tenth of the members had a tenth of the link?
 - [One pace for all connections](network/one-pace-for-all-connections.md): Why did 189 kB take 363 ms on an idle link?
 - [The transport between replicas](network/transport-between-replicas.md): What carries the messages, and at what cost?
 - [What 300 members showed on real machines](network/what-300-members-showed.md): Why was the second snapshot refused on idle machines, and why did a few centers always get their equivalents seconds late?

@@ -21,5 +21,15 @@ TEST(LossWatch, FollowsRecentLossesAndPassesOverASingleOne) {
   EXPECT_FALSE(after(1100, 0));
 }
 
+TEST(StallWatch, InACrowdOutwaitsAPacketThatAFullLinkLosesTwice) {
+  using namespace std::chrono_literals;
+  const TcpState owing{.least_round_trip = 150ms, .unacknowledged_for = 1800ms};
+  const Instant now;
+  EXPECT_TRUE(StallWatch().begins(now, owing, 1));
+  StallWatch in_a_crowd;
+  EXPECT_FALSE(in_a_crowd.begins(now, owing, 2));
+  EXPECT_TRUE(in_a_crowd.begins(now + 2s, owing, 2));
+}
+
 }  // namespace
 }  // namespace tieline::node

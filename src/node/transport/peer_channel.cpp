@@ -160,7 +160,7 @@ void PeerChannel::look_for_stall() {
   if (!session_->may_be_owed) {
     outbox_.keep_from_now();
   }
-  if (session_->stall.begins(std::chrono::steady_clock::now(), state)) {
+  if (session_->stall.begins(std::chrono::steady_clock::now(), state, crowd_)) {
     stalled_();
   }
 }

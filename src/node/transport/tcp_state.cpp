@@ -46,14 +46,15 @@ std::int64_t TcpState::overflow_since(const TcpState& before) const {
   return interrupted ? 0 : std::max<std::int64_t>(0, resent_bytes - before.resent_bytes);
 }
 
-// A lone packet that is lost is sent again after 200 ms and a round trip or two.
-bool StallWatch::begins(Instant now, const TcpState& state) {
+// A lone packet that is lost is sent again after 200 ms and a round trip or two. A crowd fills narrow links, which then
+// lose it again, and each detour would add a handshake to them.
+bool StallWatch::begins(Instant now, const TcpState& state, int crowd) {
   constexpr std::chrono::milliseconds beyond_round_trips(250);
   if (!is_owed_still(state)) {
     debt_ = state.unacknowledged_for ? std::optional(Debt{now - *state.unacknowledged_for, state.delivered_bytes})
                                      : std::nullopt;
   }
-  return debt_ && now - debt_->since > beyond_round_trips + 3 * state.least_round_trip &&
+  return debt_ && now - debt_->since > crowd * crowd * (beyond_round_trips + 3 * state.least_round_trip) &&
          !std::exchange(debt_->is_overdue, true);
 }
 

@@ -35,7 +35,7 @@ struct TcpState {
 class StallWatch {
  public:
   /// To be called often while bytes are under way. True once for each stall.
-  bool begins(Instant now, const TcpState& state);
+  bool begins(Instant now, const TcpState& state, int crowd);
   /// The peer has seen one. It lasts until something is acknowledged.
   void presume(const TcpState& state) { debt_ = {.delivered_bytes = state.delivered_bytes, .is_overdue = true}; }
   [[nodiscard]] bool lasts(const TcpState& state) const { return is_owed_still(state) && debt_->is_overdue; }
