@@ -151,7 +151,8 @@ class Storm {
       world_.after(ordered_at,
                    [this, studied] { desk_->order(random_.pick(all_), studied, random_.chance(0.3) ? 2s : 1min); });
       if (random_.chance(0.3)) {
-        world_.after(ordered_at + random_.between(0s, solve_), [this] { strike(); });
+        // It may come after all others, and the storm is not over before it.
+        undo_after(ordered_at + random_.between(0s, solve_), [this] { strike(); });
       }
     }
   }
