@@ -31,6 +31,16 @@ int most_questions_of(CenterId asker, const SolveHost& host) {
   return 2 * (batch_window + hard_tasks) * windows_at(host, asker);
 }
 
+/// All replicas do, so that none is waited for, unless their copies would keep the combiner's link busy for longer than
+/// it takes to ask. Then the first fit one does.
+bool offers_outline(const SolveHost& host, std::size_t bytes) {
+  constexpr std::size_t bytes_in_a_round_trip = 500'000;
+  const auto is_fit = [&](std::uint32_t index) { return host.liveness.fit({host.self.center, index}); };
+  return !host.peers.reaches_far() ||
+         bytes * host.center().replicas * host.membership.centers.size() < bytes_in_a_round_trip ||
+         std::ranges::none_of(std::views::iota(0U, host.self.index), is_fit);
+}
+
 }  // namespace
 
 Work::Work(Context context)
@@ -79,7 +89,7 @@ void Work::prepare() {
     if (const auto second = standby()) {
       to.push_back(*second);
     }
-    if (!site_.liveness.steps_aside() && !site_.liveness.stands_by()) {
+    if (!site_.liveness.steps_aside() && !site_.liveness.stands_by() && offers_outline(site_, message.ByteSizeLong())) {
       site_.outbox.send(to, std::move(message));
     }
   });

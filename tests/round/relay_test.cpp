@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "round/jacobian_changes.hpp"
 #include "round/phases.hpp"
 #include "round/relay_tree.hpp"
 #include "round/relays.hpp"
@@ -106,6 +107,38 @@ TEST(Equivalents, AmongManyCentersGoRoundAStalledConnectionWithinASecond) {
   });
   federation.publish(1);
   EXPECT_LT(ms(came_at.value() - stalled_at.value()), 1000);
+}
+
+TEST(ABaseCase, HasItsJacobiansAsChangesAndOutlastsAReplicaThatSentOne) {
+  Federation federation(1, many_ties());
+  spread_out(federation);
+  std::optional<ReplicaId> sender;
+  const auto has_change = [](ReplicaId, ReplicaId, const peer::RoundMessage& sent) {
+    return sent.response().stamp().base().empty() && has_changed_jacobians(sent.response().answer());
+  };
+  federation.on_first(
+      has_change, [&](ReplicaId from, ReplicaId, const auto&) { federation.machine(sender.emplace(from)).crash(); });
+  federation.publish(1);
+  EXPECT_FALSE(sender);
+  federation.publish(2);
+  EXPECT_TRUE(sender);
+}
+
+TEST(LongOutlines, AreOfferedByOneReplicaOfEachCenterAndAskedOfAnotherIfThatPauses) {
+  Federation federation(1, {.centers = 12, .buses = 3600, .outages = 12, .ties_per_center = 100});
+  spread_out(federation);
+  int offers = 0;
+  const auto count = [&](ReplicaId, ReplicaId, const peer::RoundMessage& sent) {
+    offers += sent.has_opened() ? 1 : 0;
+    return false;
+  };
+  federation.on_first(count, {});
+  federation.publish(1);
+  const Duration usual = federation.publish(2);
+  // In the two snapshots. An area with few ties may still send three.
+  EXPECT_THAT(offers, ::testing::AllOf(::testing::Ge(2 * 11), ::testing::Lt(2 * 2 * 11)));
+  federation.machine({CenterId{3}, 0}).pause();
+  EXPECT_LT(ms(federation.publish(3) - usual), 500);
 }
 
 TEST(Equivalents, GoAsChangesOnlyToReplicasThatHaveTheLast) {

@@ -72,3 +72,8 @@ The same bill for `areas-70k` has 916 CPU-s in 646 hard outages, 70% of them at 
 | Passes over the fronts with 2 to 16 columns | About 30% | None. They wait for memory. Fronts in single precision would halve them, for a second copy |
 
 The first two together took 24 of its hard outages from 22.3 CPU-s to 19.9, side by side on a busy machine, with the same exchanges. They were not timed apart.
+
+## Outlines
+
+The bill leaves out what the protocol repeats. Every replica offered its outline, which in `hundred` is 5.3 MB for 1.8 (counted). Where all copies would take
+over a round trip of 100 Mbit/s, only a center's first fit replica now does. If that one has failed unnoticed, the combiner asks, as it always did for a missing one.
