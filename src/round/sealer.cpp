@@ -31,13 +31,18 @@ void Sealer::request_manifests(Job& job, const peer::WantSeal& wanted) {
   job.relayed = wanted.manifests().empty() && host.liveness.siblings_far();
   const bool has_delegate = delegate_of(host.self.center, *solve_.base).has_value();
   std::vector<Calls::Call> calls;
-  // Each of the large ones comes by itself, as soon as it is ready. The members' come together.
+  // Each of the large ones comes by itself, as soon as it is ready. The members' come together, but across a wide
+  // area region by region, or all their bytes would follow the last outage.
+  const auto part_of = [&](CenterId owner) -> std::optional<CenterId> {
+    const std::optional<CenterId> delegate = delegate_of(owner, *solve_.base);
+    return delegate && !host.peers.reaches_far() ? std::nullopt : std::optional(delegate.value_or(owner));
+  };
   std::map<std::optional<CenterId>, peer::WantManifests> from_delegate;
   for (int position = 0; const Center& center : host.membership.centers) {
     const bool is_named = position < wanted.manifests_size();
     const peer::ManifestName& name = is_named ? wanted.manifests(position++) : peer::ManifestName::default_instance();
     if (has_delegate && center.id != host.self.center) {
-      auto& part = from_delegate[delegate_of(center.id, *solve_.base) ? std::nullopt : std::optional(center.id)];
+      auto& part = from_delegate[part_of(center.id)];
       part.add_owners(raw(center.id));
       *part.add_names() = name;
       continue;

@@ -99,6 +99,26 @@ TEST(Regions, AcrossAWideAreaOnlyHubsCombine) {
   }
 }
 
+TEST(Regions, AcrossAWideAreaOneLateMemberHoldsBackOnlyItsRegionsManifests) {
+  constexpr int centers = 100;
+  constexpr CenterId late{50};
+  Federation federation(1, members(centers, 1));
+  spread_out(federation);
+  const Duration held_until = federation.world().elapsed() + 6s;
+  int early = 0;
+  int all = 0;
+  federation.peers().drop_if([&](ReplicaId from, ReplicaId, const wire::PeerEnvelope& envelope) {
+    const bool is_early = federation.world().elapsed() < held_until;
+    const int manifests = envelope.round().response().manifests().each_size();
+    all += manifests;
+    early += is_early ? manifests : 0;
+    return is_early && from.center == late && envelope.round().response().has_manifest();
+  });
+  federation.publish(1);
+  EXPECT_GT(all, centers * centers * 3 / 4);
+  EXPECT_GT(early, all * 3 / 4);
+}
+
 class AmongMembers : public ::testing::Test {
  protected:
   AmongMembers() {
