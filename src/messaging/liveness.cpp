@@ -570,14 +570,20 @@ void Liveness::mark_lagging(ReplicaId replica) {
   peers_.at(replica).lagging_until = context_.runtime.now() + lagging_for;
 }
 
-// Near replicas may share a machine, where each is held up now and then. So only what lasts counts among them.
+// Among many centers, a sibling that takes over fetches all equivalents again.
+bool Liveness::may_share_cores() const {
+  return !context_.peers.reaches_far() ||
+         (context_.has_many_centers() && context_.on_one_machine.contains(context_.self.center));
+}
+
+// Replicas that share cores are each held up now and then. So only what lasts counts among them.
 bool Liveness::is_held_up() const {
-  return context_.peers.reaches_far() ? strain_.held_up() : strain_.fitful_share() > held_up_from;
+  return may_share_cores() ? strain_.fitful_share() > held_up_from : strain_.held_up();
 }
 
 bool Liveness::is_starved() const {
-  return context_.peers.reaches_far() ? strain_.runs_in_fits()
-                                      : strain_.fitful_share() > (sluggish_ ? held_up_from : starved_from);
+  return may_share_cores() ? strain_.fitful_share() > (sluggish_ ? held_up_from : starved_from)
+                           : strain_.runs_in_fits();
 }
 
 // A replica that runs in fits answers every probe in time, but keeps all waiting in between. Stepping aside helps only

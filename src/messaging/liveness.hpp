@@ -183,6 +183,7 @@ class Liveness {
   [[nodiscard]] bool may_be_present(const Center& center) const;
   void announce_change_if_due();
   void review_sluggishness();
+  [[nodiscard]] bool may_share_cores() const;
   [[nodiscard]] bool is_held_up() const;
   [[nodiscard]] bool is_starved() const;
   [[nodiscard]] bool needs_probe(ReplicaId replica, Duration recently) const;

@@ -398,6 +398,19 @@ TEST(Suspicion, NoReplicaStepsAsideWhileItsSiblingsRunInFitsToo) {
   EXPECT_EQ(federation.counted("sluggish"), 0);
 }
 
+TEST(Suspicion, AFewLateTicksDoNotMakeAMemberOnOneMachineStepAside) {
+  Federation federation(1,
+                        {.centers = 17, .buses = 340, .outages = 85, .ties_per_center = 2, .is_on_one_machine = true});
+  spread_out(federation);
+  const ReplicaId held_up{CenterId{2}, 0};
+  for (Duration at = 100ms; at < 400ms; at += 60ms) {
+    federation.world().after(at, [&] { federation.machine(held_up).pause(); });
+    federation.world().after(at + 58ms, [&] { federation.machine(held_up).resume(); });
+  }
+  federation.publish(1);
+  EXPECT_EQ(federation.counted("sluggish"), 0);
+}
+
 TEST(Suspicion, AStarvedReplicaStepsAsideAmongNearPeersToo) {
   Federation federation(1, busy);
   federation.world().conditions().compute = {20ms, 21ms};
