@@ -48,4 +48,12 @@ The first replica of every center is killed in mid-solve, and starts again. A ca
 
 Probes fell from 1,917 to 669 with the two together. What remains is one more solve, by the siblings, and 1,900 messages of the ledger's seating.
 
+## Two solves side by side
+
+`LaggingRush` later failed in one seed of 30, and in another when the messages changed. Its last snapshot usually ends after 1.9 to 4.0 s of 5. In the failing run that was traced, two combiners chose at the
+same moment, and had different snapshots complete, since each has its own gatherer. Both were solved, the hubs filled with probes, and the higher took 2.7 s in place of 0.9.
+
+Letting the higher win once it has a base (`experiments/recovery/higher-base-overtakes.patch`) was worse. Overtakings came in chains, runs published 5 snapshots in place of 7, and
+one of 58 still failed. **This is not cured.** One combiner for a run of IDs, which declines a second snapshot while it has one in hand, was not tried.
+
 **Tests.** `LaggingRush`, `Restarts.CostFewMessages` and `GatheredAnnouncements`.

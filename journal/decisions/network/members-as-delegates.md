@@ -72,6 +72,9 @@ The shrinking was never measured, since the machine was never idle. Two queues f
 | One replica of every center killed and started again, on an earlier commit | Published in 9.7 s |
 | A whole member paused | All 119 others named just it, within 20.2 s |
 
+`bench.overload.crowd` repeated that at `444cbc01`, on four cores with clocks slowed 8 times. The fault came after 1 s, and each snapshot's base case and one outage were checked.
+The first replica of every center was paused, resumed, killed and restarted in turn, and those snapshots were published in 4.6, 3.4, 3.0 and 11.4 s.
+
 In the simulator, with 1% loss, a snapshot was refused while a delegate's calls were probed as long waits are. They are now probed as questions, and so are the owners' calls to it. That scene stayed tight: its snapshots took 5.2 to 9.5 s of 10. A trace of every call showed one chain of 35 to 55 exchanges, each of 74 messages, so half of
 them lost one. Finding that took 100 to 600 ms, because probes went by the patience, which grows with the centers and with the loss itself. A question is now probed once it has taken twice
 its usual time and four spreads. The same twelve snapshots took 3.3 to 6.4 s, with 72,000 probes in place of 119,000.
@@ -95,5 +98,8 @@ thread spends seconds on its messages. Only separate machines can settle it.
 
 Of `members-300`'s 169 CPU-s, 56 are still protocol threads, in a flat profile of allocation, wake-ups and TLS. A merged question wakes a member three times: to read, to compute and to send.
 Its first second passes before any member has all equivalents, and 0.6 s follow the last outage. The five large owners take 66 CPU-s.
+
+At `b57c9010` its second snapshot took 131 CPU-s, and 4.8 s on four cores slowed 8 times. The five owners' workers had 50, the members' workers 33, and their protocol threads 36, of which a quarter is the kernel's.
+No function of ours has over 2. `members-120` took 89 CPU-s and 3.2 s, with 47 at the owners' workers.
 
 **Tests.** `tests/round/regions_test.cpp`, the storms `AmongRegions`, and `Traffic.HoldsNoMarkInWhatDelegatesPassOn`.
