@@ -13,6 +13,12 @@ inline constexpr double shunt_cost = 0.01;
 /// thousandth.
 inline constexpr double excess_cost = 2e3;
 inline constexpr double new_excess_cost = 1e6;
+/// Other plants reach their limits on the way, so a forecast of a voltage tends to promise too much. A plan therefore
+/// aims further, by a share of the way and at most so many pu, with those setpoints and shunts that cost less than
+/// this.
+inline constexpr double reserve_cost = 2;
+inline constexpr double reserve_share = 0.5;
+inline constexpr double most_reserve_pu = 0.008;
 /// A setpoint or shunt that the voltage feels less than this, in pu for a pu, or as a share of the most felt, stays.
 inline constexpr double least_lever_factor = 1e-3;
 inline constexpr double least_lever_share = 0.01;
@@ -30,7 +36,11 @@ inline constexpr Margins flow_margins{
 inline constexpr Margins voltage_margins{
     .aim = 0.002, .others = 3e-4, .negligible = 1e-5, .least_gain = 1e-4, .worse = 0.005};
 /// Nor is a further trial worth it for less than this share of what has been gained.
-inline constexpr double least_further_gain = 0.02;
+inline constexpr double least_further_gain = 0.05;
+/// Forecasts are out by about this share of the excess, so the margins of other limits grow with that, up to so many
+/// times.
+inline constexpr double most_caution = 5;
+inline constexpr double forecast_error = 0.03;
 
 inline constexpr int most_trials = 8;
 /// After so many that passed other limits, each next one is smaller.

@@ -15,9 +15,13 @@ double finite(double bound) {
 
 }  // namespace
 
-LinearProgram::LinearProgram() : simplex_(std::make_unique<ClpSimplex>()) {
+LinearProgram::LinearProgram(std::span<const double> costs) : simplex_(std::make_unique<ClpSimplex>()) {
   simplex_->setLogLevel(0);
   simplex_->setMaximumIterations(most_pivots);
+  const std::vector<double> zeros(costs.size());
+  const std::vector<CoinBigIndex> starts(costs.size() + 1);
+  simplex_->addColumns(static_cast<int>(costs.size()), zeros.data(), zeros.data(), costs.data(), starts.data(), nullptr,
+                       nullptr);
 }
 
 LinearProgram::~LinearProgram() = default;

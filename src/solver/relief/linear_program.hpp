@@ -17,12 +17,15 @@ class LinearProgram {
     double value = 0;
   };
 
-  LinearProgram();
+  /// A column for each cost. They are held at 0.
+  explicit LinearProgram(std::span<const double> costs);
   LinearProgram(const LinearProgram&) = delete;
   LinearProgram& operator=(const LinearProgram&) = delete;
   ~LinearProgram();
 
   // Bounds may be infinite.
+
+  /// It copies the others.
   int add_column(double cost, double low, double high);
   void set_bounds(int column, double low, double high);
   int add_row(std::span<const Entry> entries, double low, double high);

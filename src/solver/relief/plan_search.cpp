@@ -112,16 +112,20 @@ bool PlanSearch::is_better(const Trial& trial) const {
 
 // A limit that is nearer than its margin gives up half of its room, or none once a trial has passed some limit.
 std::vector<PlanTerms> PlanSearch::conditions() const {
+  const double reserve =
+      relieved_.is_flow() ? 0 : std::clamp(relief::reserve_share * last_.excess, 0.0, relief::most_reserve_pu);
+  const double caution =
+      std::clamp(relief::forecast_error * first_excess_ / margins_of(relieved_.name).others, 1.0, relief::most_caution);
   std::vector<PlanTerms> all;
   for (auto before = before_.begin(); const State& state : states_) {
-    PlanTerms& conditions = all.emplace_back(PlanTerms{&state.island});
+    PlanTerms& conditions = all.emplace_back(PlanTerms{.island = &state.island, .reserve = reserve});
     for (const Limit& limit : state.limits) {
       const auto found = before->find(limit.name);
       const double room = found == before->end() ? std::numeric_limits<double>::infinity() : -found->second.excess;
       const relief::Margins& margins = margins_of(limit.name);
       const bool is_relieved = room < 0 && std::ranges::count(state.relieved, &limit) > 0;
-      const double margin =
-          is_relieved ? margins.aim : std::min(std::ldexp(margins.others, setbacks_), setbacks_ > 0 ? room : room / 2);
+      const double wanted = std::ldexp(margins.others * caution, setbacks_);
+      const double margin = is_relieved ? margins.aim + reserve : std::min(wanted, setbacks_ > 0 ? room : room / 2);
       if (std::isfinite(limit.bound) && margin >= 0) {
         conditions.kept.push_back({&limit, limit.bound - margin * limit.size(), is_relieved});
       }
@@ -141,6 +145,10 @@ std::vector<double> PlanSearch::rounded(std::vector<double> moves) const {
   return moves;
 }
 
+bool PlanSearch::moves_units(std::span<const double> moves) const {
+  return std::ranges::count(readings_of(moves).readings, Field::gen_pg, &grid::Reading::field) > 0;
+}
+
 double PlanSearch::cost_of(std::span<const double> moves) const {
   double cost = 0;
   for (auto move = moves.begin(); const Lever& lever : levers_) {
@@ -151,7 +159,9 @@ double PlanSearch::cost_of(std::span<const double> moves) const {
 
 std::optional<grid::Snapshot> PlanSearch::next() {
   const relief::Margins& margins = margins_of(relieved_.name);
-  const bool is_near_enough = best_.plan.is_cured() && (best_.cost == 0 || best_.excess > -2 * margins.aim);
+  const bool is_near_enough =
+      best_.plan.is_cured() && (best_.cost == 0 || best_.excess > -2 * margins.aim ||
+                                (!moves_units(best_.moves) && best_.excess > -2 * relief::most_reserve_pu));
   if (is_near_enough || std::ssize(tried_) == relief::most_trials) {
     return std::nullopt;
   }
@@ -215,7 +225,8 @@ center::ReliefPlan PlanSearch::plan() const {
   for (std::size_t place = 0; place < obstacles_.size() && !plan.is_cured(); ++place) {
     const bool is_base = place + 1 == obstacles_.size();
     for (const auto& [name, standing] : best_.standings[place]) {
-      if (std::ranges::count(obstacles_[place], name) > 0) {
+      if (std::ranges::count(obstacles_[place], name) > 0 && standing.excess <= 0 &&
+          standing.excess > -margins_of(name).worse) {
         add(name, standing.measure, *(is_base ? plan.mutable_base_case() : plan.mutable_outage())->mutable_obstacles());
       }
     }

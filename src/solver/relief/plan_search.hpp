@@ -60,6 +60,7 @@ class PlanSearch {
   [[nodiscard]] bool is_better(const Trial& trial) const;
   [[nodiscard]] std::vector<PlanTerms> conditions() const;
   [[nodiscard]] std::vector<double> rounded(std::vector<double> moves) const;
+  [[nodiscard]] bool moves_units(std::span<const double> moves) const;
   [[nodiscard]] double cost_of(std::span<const double> moves) const;
   [[nodiscard]] grid::Snapshot readings_of(std::span<const double> moves) const;
 

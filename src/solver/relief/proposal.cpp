@@ -39,10 +39,19 @@ Lever lever_of(const Control& control, double base_mva) {
   return lever;
 }
 
+/// Each lever has a column for up, and one for down.
+std::vector<double> costs_of(std::span<const Lever> levers) {
+  std::vector<double> costs;
+  for (const Lever& lever : levers) {
+    costs.insert(costs.end(), 2, lever.cost);
+  }
+  return costs;
+}
+
 class Program {
  public:
   Program(std::span<const Lever> levers, std::span<const PlanTerms> states, std::span<const double> from, double budget)
-      : levers_(levers), from_(from) {
+      : levers_(levers), from_(from), program_(costs_of(levers)) {
     std::vector<Control> controls(levers.size());
     std::ranges::transform(levers, controls.begin(), &Lever::control);
     for (const PlanTerms& each : states) {
@@ -50,6 +59,7 @@ class Program {
     }
     add_levers(budget);
     relieved_excess_ = program_.add_column(relief::excess_cost, 0, endless);
+    unmet_reserve_ = program_.add_column(relief::reserve_cost, 0, states.front().reserve);
     for (const PlanTerms::Kept& kept : states_.front().kept) {
       if (kept.is_relieved && kept.limit->measure() > kept.bound) {
         add_row(states_.front(), kept, kept.limit->z);
@@ -94,14 +104,13 @@ class Program {
     std::map<Node, std::array<Limit, 2>> plants;  ///< Those whose setpoints have moved.
   };
 
-  /// Each has a column for up, and one for down. A setpoint that has taken its plant to a limit stays there, though it
-  /// now seems to do nothing.
+  /// A setpoint that has taken its plant to a limit stays there, though it now seems to do nothing.
   void add_levers(double budget) {
     std::vector<LinearProgram::Entry> balance;
     std::vector<LinearProgram::Entry> costs;
     for (std::size_t place = 0; const Lever& lever : levers_) {
       for (const double sign : {1, -1}) {
-        const int column = program_.add_column(lever.cost, 0, 0);
+        const int column = static_cast<int>(costs.size());
         costs.push_back({column, lever.cost});
         if (lever.control.field == Field::gen_pg) {
           balance.push_back({column, sign});
@@ -154,6 +163,9 @@ class Program {
       excess->second = program_.add_column(relief::new_excess_cost, 0, endless);
     }
     entries.push_back({excess->second, -1});
+    if (kept.is_relieved) {
+      entries.push_back({unmet_reserve_, -1});
+    }
     if (const int row = program_.add_row(entries, -endless, room); !kept.is_relieved) {
       state.other_rows.emplace_back(row, &limit);
     }
@@ -203,7 +215,7 @@ class Program {
       for (const PlanTerms::Kept& kept : state.kept) {
         const Limit& limit = *kept.limit;
         const auto excess = state.excesses.find(&limit);
-        const double paid = kept.is_relieved                 ? program_.value(relieved_excess_)
+        const double paid = kept.is_relieved ? program_.value(relieved_excess_) + program_.value(unmet_reserve_)
                             : excess == state.excesses.end() ? 0
                                                              : program_.value(excess->second);
         const Complex at = limit.after(step);
@@ -259,6 +271,7 @@ class Program {
   std::deque<State> states_;
   LinearProgram program_;
   int relieved_excess_ = 0;
+  int unmet_reserve_ = 0;
   int rounds_ = 0;
 };
 

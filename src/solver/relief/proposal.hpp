@@ -41,6 +41,7 @@ struct PlanTerms {
 
   const LinearIsland* island = nullptr;  ///< It has joined the other areas.
   std::vector<Kept> kept;
+  double reserve = 0;  ///< So much of the way to the relieved bounds is only for cheap moves.
 };
 
 struct ProposedMoves {
