@@ -83,6 +83,11 @@ std::string verdict_on(const Json& relief) {
 
 void print_plan(const Json& relief, const Names& names, std::size_t rows) {
   fmt::print("{}\n", verdict_on(relief));
+  if (const Json setback = relief.at("plan").value("setback", Json()); !setback.is_null()) {
+    fmt::print("A larger plan {}.\n", setback == "no_solution" ? "had no solution"
+                                      : setback == "lost_load" ? "lost more load"
+                                                               : "made it worse in the outage's other stage");
+  }
   Table table({"control", "field", ">from", ">to"});
   Json::array_t moves = relief.at("plan").at("moves");
   std::ranges::stable_sort(moves, std::greater{}, [](const Json& move) {

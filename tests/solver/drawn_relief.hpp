@@ -30,12 +30,22 @@ class DrawnRelief {
     return run->base().refusal() == peer::REASON_NONE ? std::move(run) : nullptr;
   }
 
+  [[nodiscard]] const peer::OutageResult& result_in(const Solve& run) const {
+    return order.state().is_settled() ? run.settled(*outage) : run.outage(*outage);
+  }
+
   [[nodiscard]] SolvedArea area_in(const Solve& run, CenterId center) const {
     const Solve::Center& own = run.centers().at(center);
     RelievedState state{order.state()};
-    if (outage && run.outage(*outage).no_solution() == peer::REASON_NONE) {
-      state.outage = run.outage(*outage);
-      state.states = own.states_after(OutageKey{1});
+    const auto stage_of = [&](const peer::OutageResult& result) {
+      return result.no_solution() == peer::REASON_NONE ? OutageStage{result, own.states_after(OutageKey{result.key()})}
+                                                       : OutageStage();
+    };
+    if (outage) {
+      state.stage = stage_of(result_in(run));
+    }
+    if (outage && conditions_.physics.settles) {
+      state.other_stage = stage_of(order.state().is_settled() ? run.outage(*outage) : run.settled(*outage));
     }
     return {own.solver, own.snapshot, own.record.results, std::move(state)};
   }
@@ -44,8 +54,8 @@ class DrawnRelief {
   [[nodiscard]] AreaReport report_in(const Solve& run, bool after_outage, std::optional<CenterId> other = {}) const {
     const Solve::Center& own = run.centers().at(other.value_or(asker));
     if (after_outage && outage) {
-      return report_outage(*own.solver, own.snapshot, own.record.results, run.outage(*outage),
-                           own.states_after(OutageKey{1}));
+      return report_outage(*own.solver, own.snapshot, own.record.results, result_in(run),
+                           own.states_after(OutageKey{result_in(run).key()}));
     }
     AreaReport report = report_base(*own.solver, own.snapshot, own.record.results);
     std::erase_if(report.violations, [](const ViolationReport& each) { return each.outage.has_value(); });
@@ -126,6 +136,7 @@ class DrawnRelief {
     if (dice.below(4) > 0) {
       outage = outages_.emplace_back(study.outages[dice.below(static_cast<int>(study.outages.size()))]).id;
       order.mutable_state()->set_outage(1);
+      order.mutable_state()->set_is_settled(conditions_.physics.settles && dice.chance(0.5));
     }
     conditions_.replicas = conditions_.threads = 1;
     conditions_.precedence = grid::precedence_of(study.grid);

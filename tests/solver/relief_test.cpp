@@ -174,11 +174,28 @@ std::map<Field, Control> sample_of(const Factors& factors, const SolvedArea& are
   return sample;
 }
 
+void count_kind_of(const DrawnRelief& relief, std::map<std::string, int>& counts) {
+  if (relief.outage) {
+    const peer::OutageResult& result = relief.result_in(*relief.first);
+    counts["darkening"] += result.islanding() ? 1 : 0;
+    counts["after_moves"] += result.rounds() > 0 ? 1 : 0;
+    counts["opening_ties"] +=
+        std::ranges::any_of(relief.others,
+                            [](const auto& each) {
+                              return each.second.relieved_size() == 1 &&
+                                     each.second.relieved(0).ties_size() < each.second.base(0).ties_size();
+                            })
+            ? 1
+            : 0;
+  }
+}
+
 TEST_P(Reliefs, HaveTheFactorsThatFiniteDifferencesGiveAtEveryCenter) {
   for_each_relief([this](const DrawnRelief& relief, const RandomStudy& study, Dice& dice) {
     const RelievedValue relieved = relief.factors_at(relief.asker).relieved.value();
     const double scale = scale_of(relief, relieved);
     EXPECT_NEAR(relieved.value, relief.value_in(*relief.first), 1e-6 * scale);
+    count_kind_of(relief, counts);
     const Differences differences(relief, study, relieved.value, scale);
     for (const auto& [center, own] : relief.first->centers()) {
       const SolvedArea area = relief.area_in(*relief.first, center);
@@ -207,6 +224,7 @@ TEST_P(Reliefs, HaveTheFactorsThatFiniteDifferencesGiveAtEveryCenter) {
   });
   EXPECT_GT(counts["compared"], 100);
   EXPECT_GT(counts["elsewhere"], 5);
+  EXPECT_GT(counts["darkening"] + counts["opening_ties"], 0);
 }
 
 using Violated = std::set<std::tuple<bool, center::ViolationKind, std::int64_t>>;
@@ -280,7 +298,8 @@ TEST_P(Reliefs, HavePlansThatDoWhatTheySay) {
       EXPECT_NEAR(plan.after(), relief.value_in(*run), 1e-6 * scale_of(relief, before));
     }
     const bool has_new = !std::ranges::includes(violations_in(relief, *relief.first), violations_in(relief, *run));
-    const bool lists_new = plan.base_case().new_ones_size() + plan.outage().new_ones_size() > 0;
+    const bool lists_new =
+        plan.base_case().new_ones_size() + plan.outage().new_ones_size() + plan.other_stage().new_ones_size() > 0;
     EXPECT_TRUE(lists_new || !has_new);
     EXPECT_TRUE(!plan.is_cured() ||
                 (!lists_new && sense * plan.after() <= sense * before.limit.value_or(sense * 1e99) + 1e-6));
@@ -291,6 +310,7 @@ TEST_P(Reliefs, HavePlansThatDoWhatTheySay) {
     }
     ++counts[fmt::format("trials_{}", plan.trials())];
     ++counts[plan.is_cured() && plan.trials() > 0 ? "cured" : "not_cured"];
+    ++counts[center::ReliefPlan::Setback_Name(plan.setback())];
     counts["with_new"] += lists_new ? 1 : 0;
     counts["tried_in_vain"] += plan.trials() > 0 && search.readings().readings.empty() ? 1 : 0;
   });

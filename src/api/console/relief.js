@@ -67,6 +67,8 @@ const ties = new Table(byId("relief-ties"), {
   none: "No live tie.",
 });
 
+const setbacks = { no_solution: "had no solution", lost_load: "lost more load", other_stage: "made it worse in the outage's other stage" };
+
 function verdictOn(relief) {
   const after = amount(relief.after, unit);
   if (!relief.plan.moves.length) {
@@ -100,6 +102,7 @@ export function showRelief(relief, outageName) {
     ? `${relief.asker} seeks to relieve an element of its own ${state}. Raising a control here with a negative factor lowers its value.`
     : `Relief of ${elementName(relief)} ${state}: ${amount(relief.value, unit)}, limit ${amount(relief.limit, unit)}.`,
   ...(relief.plan ? [html("strong", { class: relief.cured ? "" : "alarm-text" }, verdictOn(relief))] : []),
+  ...(relief.plan?.setback ? [html("span", {}, `A larger plan ${setbacks[relief.plan.setback]}. `)] : []),
   ...(relief.plan?.moves.length ? [html("span", { class: "quiet" }, `The plan moves ${fixed(relief.plan.mw, 1)} MW up and as much down. `
     + "The factors, and all lists after them, are without it.")] : []));
   for (const [table, section, rows] of [[plan, "relief-plan", relief.plan?.moves], [caused, "relief-violations", limits]]) {

@@ -15,6 +15,10 @@ namespace {
 using grid::Field;
 using grid::Table;
 
+/// By center::ReliefPlan::Setback.
+constexpr std::array<std::optional<std::string_view>, 4> setbacks = {std::nullopt, "no_solution", "lost_load",
+                                                                     "other_stage"};
+
 class ReliefWriter {
  public:
   ReliefWriter(const node::StudyResult& result, const Membership& membership)
@@ -103,6 +107,7 @@ class ReliefWriter {
         raised_mw += move.to.field == Field::gen_pg ? std::max(move.to.value - move.from, 0.0) : 0;
       });
       json_.field("mw", raised_mw).field("trials", relief_.plan().trials());
+      json_.field("setback", setbacks.at(relief_.plan().setback()));
     });
     json_.field("after", relief_.plan().after()).field("cured", relief_.plan().is_cured());
     write_violations("new_violations", plan->new_violations);
@@ -110,10 +115,15 @@ class ReliefWriter {
     write_violations("obstacles", plan->obstacles);
   }
 
-  void write_violations(std::string_view name, const std::vector<solver::ViolationReport>& violations) {
-    json_.objects(name, violations, [&](const solver::ViolationReport& violation) {
-      write_outage(violation.outage.has_value());
-      names_.write_violation(violation);
+  void write_violations(std::string_view name, const solver::ReliefReport::Violations& violations) {
+    json_.key(name).array(std::array{false, true}, [&](bool is_other_stage) {
+      for (const solver::ViolationReport& violation : violations[is_other_stage ? 1 : 0]) {
+        json_.object([&] {
+          write_outage(violation.outage.has_value());
+          json_.field("stage", violation.outage && is_other_stage != state().is_settled() ? "settled" : "instant");
+          names_.write_violation(violation);
+        });
+      }
     });
   }
 

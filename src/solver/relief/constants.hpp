@@ -43,6 +43,8 @@ inline constexpr double most_caution = 5;
 inline constexpr double forecast_error = 0.03;
 
 inline constexpr int most_trials = 8;
+/// Of those, the ones that gain nothing on the one before.
+inline constexpr int most_overreaches = 2;
 /// After so many that passed other limits, each next one is smaller.
 inline constexpr int trials_at_full_size = 3;
 /// Limits that are passed together tend to be held by the same move, so a few rows at a time are enough.

@@ -1,6 +1,7 @@
 #include "solver/relief/plan_search.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "solver/relief/factors.hpp"
 
@@ -16,6 +17,31 @@ void add(const Limit::Name& name, double measure, google::protobuf::RepeatedPtrF
   violation.set_value_pu(std::abs(measure));
 }
 
+constexpr std::size_t base_case = 1;
+constexpr std::size_t other_stage = 2;
+
+center::ReliefPlan::Violations& lists_of(center::ReliefPlan& plan, std::size_t place, std::size_t state_count) {
+  if (place == other_stage) {
+    return *plan.mutable_other_stage();
+  }
+  return place == base_case || state_count == 1 ? *plan.mutable_base_case() : *plan.mutable_outage();
+}
+
+/// Where no device moves, the stages are one state.
+void drop_repeats(center::ReliefPlan& plan) {
+  const auto drop = [](auto& repeats, const auto& first) {
+    const auto name_of = [](const center::Violation& each) { return std::pair(each.kind(), each.index()); };
+    const auto is_listed = [&](const center::Violation& each) {
+      return std::ranges::count(first, name_of(each), name_of) > 0;
+    };
+    repeats.erase(std::remove_if(repeats.begin(), repeats.end(), is_listed), repeats.end());
+  };
+  center::ReliefPlan::Violations& other = *plan.mutable_other_stage();
+  drop(*other.mutable_new_ones(), plan.outage().new_ones());
+  drop(*other.mutable_worsened(), plan.outage().worsened());
+  drop(*other.mutable_obstacles(), plan.outage().obstacles());
+}
+
 const Control::Step& nearest_step(const Control& control, double move) {
   return *std::ranges::min_element(control.steps, {},
                                    [=](const Control::Step& step) { return std::abs(step.move - move); });
@@ -27,13 +53,16 @@ PlanSearch::PlanSearch(const SolvedArea& area, const center::ReliefOrder& order,
     : element_(element_of(area, order)),
       island_(area.island_at(element_.bus)->number),
       others_(std::move(others)),
+      has_other_stage_(area.has_other_stage()),
+      losses_(area.losses()),
       states_(states_of(area)),
       relieved_(*states_.at(0).relieved.at(0)),
       first_excess_(relieved_.excess()) {
   std::ranges::transform(states_, std::back_inserter(before_), standings_of);
   if (first_excess_ > 0) {
     join(states_);
-    levers_ = levers_for(relieved_, states_.front().island, states_.back().island, controls_of(area));
+    levers_ = levers_for(relieved_, states_.front().island, states_[std::min(base_case, states_.size() - 1)].island,
+                         controls_of(area));
   }
   best_ = last_ = judged(states_, std::vector<double>(levers_.size()));
 }
@@ -41,25 +70,33 @@ PlanSearch::PlanSearch(const SolvedArea& area, const center::ReliefOrder& order,
 PlanSearch::States PlanSearch::states_of(const SolvedArea& area) const {
   const AreaIsland* const island = area.island(island_);
   States states;
-  if (island == nullptr || !area.is_solved()) {
+  if (island == nullptr || !area.is_solved() || (has_other_stage_ && !area.has_other_stage())) {
     return states;
   }
-  states.reserve(2);
+  states.reserve(other_stage + 1);
   states.push_back({area.in_relieved_state(*island)});
   if (area.relieved().has_outage()) {
     states.push_back({area.in_base_case(*island)});
   }
+  if (has_other_stage_) {
+    states.push_back({area.in_other_stage(*island)});
+  }
   for (State& state : states) {
     state.limits = limits_in(state.island);
   }
-  states.front().relieved = limits_of(element_, states.front().island, states.front().limits);
+  for (std::size_t place = 0; place < states.size(); place += other_stage) {
+    states[place].relieved = limits_of(element_, states[place].island, states[place].limits);
+  }
   return states;
 }
 
+// The other stage borrows the relieved one's tangents. If other ties are live in it, it is only judged.
 void PlanSearch::join(States& states) const {
-  for (State& state : states) {
-    if (!std::exchange(state.has_joined, true)) {
-      state.island.join(tangents_in(others_, island_, &state != &states.front()));
+  for (std::size_t place = 0; place < states.size(); ++place) {
+    if (State& state = states[place];
+        !state.has_joined && (place != other_stage || state.island.tie_ids() == states.front().island.tie_ids())) {
+      state.island.join(tangents_in(others_, island_, place == base_case));
+      state.has_joined = true;
     }
   }
 }
@@ -82,8 +119,7 @@ PlanSearch::Trial PlanSearch::judged(const States& states, std::vector<double> m
   const auto same = std::ranges::find(relieved, relieved_.name, &Limit::name);
   trial.plan.set_after((same == relieved.end() ? relieved.front() : *same)->value());
   for (std::size_t place = 0; place < states.size(); ++place) {
-    const bool is_base = place + 1 == states.size();
-    center::ReliefPlan::Violations& lists = *(is_base ? trial.plan.mutable_base_case() : trial.plan.mutable_outage());
+    center::ReliefPlan::Violations& lists = lists_of(trial.plan, place, states.size());
     for (const auto& [name, now] : trial.standings.emplace_back(standings_of(states[place]))) {
       const auto before = before_[place].find(name);
       if (now.excess <= 0) {
@@ -110,22 +146,26 @@ bool PlanSearch::is_better(const Trial& trial) const {
   return rank(trial) < rank(best_);
 }
 
-// A limit that is nearer than its margin gives up half of its room, or none once a trial has passed some limit.
+// A limit that is nearer than its margin gives up half of its room, or none if the last trial has passed some limit.
 std::vector<PlanTerms> PlanSearch::conditions() const {
   const double reserve =
       relieved_.is_flow() ? 0 : std::clamp(relief::reserve_share * last_.excess, 0.0, relief::most_reserve_pu);
   const double caution =
-      std::clamp(relief::forecast_error * first_excess_ / margins_of(relieved_.name).others, 1.0, relief::most_caution);
+      std::clamp(relief::forecast_error * last_.excess / margins_of(relieved_.name).others, 1.0, relief::most_caution);
+  const bool has_passed = last_.new_excess > 0;
   std::vector<PlanTerms> all;
   for (auto before = before_.begin(); const State& state : states_) {
+    if (!state.has_joined) {
+      break;
+    }
     PlanTerms& conditions = all.emplace_back(PlanTerms{.island = &state.island, .reserve = reserve});
     for (const Limit& limit : state.limits) {
       const auto found = before->find(limit.name);
       const double room = found == before->end() ? std::numeric_limits<double>::infinity() : -found->second.excess;
       const relief::Margins& margins = margins_of(limit.name);
-      const bool is_relieved = room < 0 && std::ranges::count(state.relieved, &limit) > 0;
-      const double wanted = std::ldexp(margins.others * caution, setbacks_);
-      const double margin = is_relieved ? margins.aim + reserve : std::min(wanted, setbacks_ > 0 ? room : room / 2);
+      const bool is_relieved = room < 0 && std::ranges::count(states_.front().relieved, &limit) > 0;
+      const double wanted = std::ldexp(margins.others * caution, has_passed ? setbacks_ : 0);
+      const double margin = is_relieved ? margins.aim + reserve : std::min(wanted, has_passed ? room : room / 2);
       if (std::isfinite(limit.bound) && margin >= 0) {
         conditions.kept.push_back({&limit, limit.bound - margin * limit.size(), is_relieved});
       }
@@ -162,7 +202,7 @@ std::optional<grid::Snapshot> PlanSearch::next() {
   const bool is_near_enough =
       best_.plan.is_cured() && (best_.cost == 0 || best_.excess > -2 * margins.aim ||
                                 (!moves_units(best_.moves) && best_.excess > -2 * relief::most_reserve_pu));
-  if (is_near_enough || std::ssize(tried_) == relief::most_trials) {
+  if (is_near_enough || std::ssize(tried_) == relief::most_trials || overreaches_ == relief::most_overreaches) {
     return std::nullopt;
   }
   join(states_);
@@ -182,55 +222,92 @@ std::optional<grid::Snapshot> PlanSearch::next() {
   return readings_of(tried_.emplace_back(std::move(moves)));
 }
 
-void PlanSearch::take(const std::optional<SolvedArea>& trial) {
-  States states = trial ? states_of(*trial) : States();
+center::ReliefPlan::Setback PlanSearch::harm_in(const SolvedArea& trial, const States& states) const {
   // The others' tangents fit only while the same ties are live.
   const auto has_same_ties = [](const State& one, const State& other) {
     return one.island.tie_ids() == other.island.tie_ids();
   };
+  if (!std::ranges::equal(states | std::views::take(other_stage), states_ | std::views::take(other_stage),
+                          has_same_ties) ||
+      states.front().relieved.empty()) {
+    return center::ReliefPlan::NO_SOLUTION;
+  }
+  const double rounding_mw = 1e-6 * states.front().island.network().base_mva;
+  for (std::size_t stage = 0; stage < (has_other_stage_ ? 2U : 1U); ++stage) {
+    if (const SolvedArea::Loss now = trial.losses()[stage];
+        now.load_mw > losses_[stage].load_mw + rounding_mw || (now.darkens && !losses_[stage].darkens)) {
+      return center::ReliefPlan::LOST_LOAD;
+    }
+  }
+  const auto is_worse = [this](const Limit* limit) {
+    const auto before = before_[other_stage].find(limit->name);
+    return before != before_[other_stage].end() && before->second.excess > 0 &&
+           limit->excess() > before->second.excess + margins_of(limit->name).least_gain;
+  };
+  return has_other_stage_ && std::ranges::any_of(states[other_stage].relieved, is_worse)
+             ? center::ReliefPlan::OTHER_STAGE
+             : center::ReliefPlan::NONE;
+}
+
+void PlanSearch::take(const std::optional<SolvedArea>& trial) {
+  States states = trial ? states_of(*trial) : States();
   const double cost = cost_of(tried_.back());
-  if (!std::ranges::equal(states, states_, has_same_ties) || states.front().relieved.empty()) {
-    budget_ = (std::min(last_.cost, cost / 2) + cost) / 2;
+  if (const auto harm = trial ? harm_in(*trial, states) : center::ReliefPlan::NO_SOLUTION;
+      harm != center::ReliefPlan::NONE) {
+    harm_ = harm;
+    harmful_cost_ = cost;
+    budget_ = ((last_.cost < cost ? last_.cost : 0) + cost) / 2;
     return;
   }
-  last_ = judged(states, tried_.back());
+  Trial judgement = judged(states, tried_.back());
+  if (judgement.excess >= last_.excess && cost > last_.cost && last_.new_excess == 0) {
+    budget_ = (last_.cost + cost) / 2;  // It has gone past what the forecast can see.
+    ++overreaches_;
+    return;
+  }
+  last_ = std::move(judgement);
   states_ = std::move(states);
   if (is_better(last_)) {
     best_ = last_;
   }
   if (last_.new_excess > 0 && ++setbacks_ >= relief::trials_at_full_size) {
     budget_ = ((best_.new_excess > 0 ? 0 : best_.cost) + cost) / 2;
+  } else if (harm_ != center::ReliefPlan::NONE && last_.new_excess == 0) {
+    budget_ = (cost + harmful_cost_) / 2;
   }
 }
 
 grid::Snapshot PlanSearch::readings_of(std::span<const double> moves) const {
   constexpr double digits = 1e9;  // So that a sum of short decimals is written as one.
-  grid::Snapshot snapshot;
+  std::map<std::pair<Field, std::int32_t>, double> values;
   for (auto move = moves.begin(); const Lever& lever : levers_) {
     const Control& control = lever.control;
     if (const double by = *move++ * lever.per_pu; by != 0 && control.steps.empty()) {
-      snapshot.readings.push_back({control.field, control.index, std::round((control.value + by) * digits) / digits});
+      values.try_emplace({control.field, control.index}, control.value).first->second += by;
     } else if (by != 0) {
-      snapshot.readings.push_back(
-          {Field::shunt_position, control.index, static_cast<double>(nearest_step(control, by).position)});
+      values[{Field::shunt_position, control.index}] = nearest_step(control, by).position;
     }
   }
-  std::ranges::sort(snapshot.readings, {}, [](const grid::Reading& each) { return std::pair(each.field, each.index); });
+  grid::Snapshot snapshot;
+  for (const auto& [place, value] : values) {
+    snapshot.readings.push_back({place.first, place.second, std::round(value * digits) / digits});
+  }
   return snapshot;
 }
 
 center::ReliefPlan PlanSearch::plan() const {
   center::ReliefPlan plan = best_.plan;
   plan.set_trials(tried_.size());
+  plan.set_setback(plan.is_cured() ? center::ReliefPlan::NONE : harm_);
   for (std::size_t place = 0; place < obstacles_.size() && !plan.is_cured(); ++place) {
-    const bool is_base = place + 1 == obstacles_.size();
     for (const auto& [name, standing] : best_.standings[place]) {
       if (std::ranges::count(obstacles_[place], name) > 0 && standing.excess <= 0 &&
           standing.excess > -margins_of(name).worse) {
-        add(name, standing.measure, *(is_base ? plan.mutable_base_case() : plan.mutable_outage())->mutable_obstacles());
+        add(name, standing.measure, *lists_of(plan, place, before_.size()).mutable_obstacles());
       }
     }
   }
+  drop_repeats(plan);
   return plan;
 }
 

@@ -35,7 +35,7 @@ class PlanSearch {
     std::vector<const Limit*> relieved;
     bool has_joined = false;
   };
-  /// The relieved state, and then the base case if that is another.
+  /// The relieved state. After an outage the base case follows, and then its other stage if that was solved.
   using States = std::vector<State>;
   /// Of the limits of one name, the nearest.
   struct Standing {
@@ -54,6 +54,7 @@ class PlanSearch {
   };
 
   [[nodiscard]] States states_of(const SolvedArea& area) const;
+  [[nodiscard]] center::ReliefPlan::Setback harm_in(const SolvedArea& trial, const States& states) const;
   void join(States& states) const;
   [[nodiscard]] static Standings standings_of(const State& state);
   [[nodiscard]] Trial judged(const States& states, std::vector<double> moves) const;
@@ -67,6 +68,8 @@ class PlanSearch {
   Element element_;
   std::uint32_t island_;
   PerCenter<peer::Tangents> others_;
+  bool has_other_stage_;
+  std::array<SolvedArea::Loss, 2> losses_;
   States states_;  ///< Of `last_`.
   Limit relieved_;
   std::vector<Lever> levers_;
@@ -76,7 +79,10 @@ class PlanSearch {
   Trial best_;
   std::vector<std::vector<double>> tried_;
   std::vector<std::vector<Limit::Name>> obstacles_;
-  int setbacks_ = 0;  ///< Trials that passed other limits.
+  int setbacks_ = 0;     ///< Trials that passed other limits.
+  int overreaches_ = 0;  ///< Trials that gained nothing on the one before.
+  center::ReliefPlan::Setback harm_ = center::ReliefPlan::NONE;
+  double harmful_cost_ = 0;  ///< Of the last trial that did harm. The search then halves the way to it.
   double budget_ = std::numeric_limits<double>::infinity();
 };
 

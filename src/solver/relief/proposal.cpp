@@ -39,6 +39,28 @@ Lever lever_of(const Control& control, double base_mva) {
   return lever;
 }
 
+/// Where the slack takes a unit to a limit, a move of its schedule changes nothing. If that part of its room comes last
+/// in the helpful direction, it becomes a lever of its own. If it comes first, it thins out the whole.
+void add_unit(Lever lever, const LinearIsland& island, double slope, std::vector<Lever>& levers) {
+  const Unit& unit =
+      island.network().units[island.model().in_island(&grid::Selection::generators, lever.control.place).value()];
+  const double taken = unit.running ? unit.weight * island.state().slack : 0;
+  const bool rises = taken > 0;
+  const double spare = (rises ? unit.room_up : unit.room_down) - std::abs(taken);
+  double& ahead = rises ? lever.most : lever.least;
+  if (const double behind = rises ? -lever.least : lever.most; spare < 0 && behind > 0) {
+    lever.yields[rises ? 1 : 0] = std::max(1 + spare / behind, 0.0);
+  }
+  if (const double live = std::copysign(std::max(spare, 0.0), taken);
+      slope * taken < 0 && std::abs(live) < std::abs(ahead)) {
+    Lever& idle = levers.emplace_back(lever);
+    std::tie(idle.least, idle.most) = std::minmax({0.0, ahead - live});
+    idle.yields = {};
+    ahead = live;
+  }
+  levers.push_back(std::move(lever));
+}
+
 /// Each lever has a column for up, and one for down.
 std::vector<double> costs_of(std::span<const Lever> levers) {
   std::vector<double> costs;
@@ -141,6 +163,12 @@ class Program {
     return all;
   }
 
+  [[nodiscard]] double seen(const State& state, std::size_t lever, double move) const {
+    return &state == &states_.front() || state.island->is_after_outage()
+               ? move * levers_[lever].yields[move > 0 ? 0 : 1]
+               : move;
+  }
+
   /// It holds the limit in the direction of `at`.
   void add_row(State& state, const PlanTerms::Kept& kept, Complex at) {
     constexpr double least_entry = 1e-9;
@@ -153,8 +181,9 @@ class Program {
     for (int lever = 0; const std::optional<Effect>& effect : state.effects) {
       if (const double slope = effect ? effect->product(multipliers) * levers_[lever].per_pu : 0;
           std::abs(slope) > least_entry) {
-        entries.insert(entries.end(), {{2 * lever, slope}, {2 * lever + 1, -slope}});
-        room += slope * from_[lever];
+        entries.insert(entries.end(),
+                       {{2 * lever, slope * seen(state, lever, 1)}, {2 * lever + 1, slope * seen(state, lever, -1)}});
+        room += slope * seen(state, lever, from_[lever]);
       }
       ++lever;
     }
@@ -174,7 +203,8 @@ class Program {
   [[nodiscard]] std::vector<Pair> forecast(const State& state) const {
     std::vector<Pair> side(state.island->network().node_count());
     for (std::size_t lever = 0; lever < levers_.size(); ++lever) {
-      const double change = (move_of(lever) - from_[lever]) * levers_[lever].per_pu;
+      const double change =
+          (seen(state, lever, move_of(lever)) - seen(state, lever, from_[lever])) * levers_[lever].per_pu;
       if (change == 0 || !state.effects[lever]) {
         continue;
       }
@@ -279,30 +309,31 @@ class Program {
 
 std::vector<Lever> levers_for(const Limit& relieved, const LinearIsland& island, const LinearIsland& base_case,
                               std::span<const Control> controls) {
-  const std::vector<Pair> multipliers = island.multipliers(relieved.weights(1, island.network().node_count()));
+  const double base_mva = island.network().base_mva;
+  const std::vector<Pair> multipliers =
+      island.multipliers(relieved.weights(relieved.direction(relieved.z), island.network().node_count()));
   const std::vector<std::optional<Effect>> effects = effects_in(island, controls);
   const std::vector<std::optional<Effect>> before = effects_in(base_case, controls);
-  std::vector<std::pair<Lever, double>> found;
+  std::vector<Lever> levers;
+  std::vector<std::pair<Lever, double>> reactive;
   std::map<Field, double> largest;
   for (std::size_t place = 0; place < controls.size(); ++place) {
     const Field field = controls[place].field;
     const bool is_reactive = field == Field::gen_vg || field == Field::bus_bs || field == Field::shunt_b;
+    const double slope = effects[place] ? effects[place]->product(multipliers) : 0;
     if (field == Field::gen_pg && before[place] && can_be_dispatched(controls[place], island)) {
-      found.emplace_back(lever_of(controls[place], island.network().base_mva), endless);
-    } else if (is_reactive && effects[place] && !relieved.is_flow()) {
-      Lever lever = lever_of(controls[place], island.network().base_mva);
-      const double felt = std::abs(effects[place]->product(multipliers)) * lever.per_pu;
-      largest[field] = std::max(largest[field], felt);
-      found.emplace_back(std::move(lever), felt);
+      add_unit(lever_of(controls[place], base_mva), island, slope, levers);
+    } else if (is_reactive && !relieved.is_flow()) {
+      const Lever lever = lever_of(controls[place], base_mva);
+      largest[field] = std::max(largest[field], reactive.emplace_back(lever, std::abs(slope) * lever.per_pu).second);
     }
   }
-  std::vector<Lever> levers;
-  for (auto& [lever, felt] : found) {
-    if (lever.least < lever.most &&
-        felt >= std::max(relief::least_lever_factor, relief::least_lever_share * largest[lever.control.field])) {
+  for (auto& [lever, felt] : reactive) {
+    if (felt >= std::max(relief::least_lever_factor, relief::least_lever_share * largest[lever.control.field])) {
       levers.push_back(std::move(lever));
     }
   }
+  std::erase_if(levers, [](const Lever& lever) { return !(lever.least < lever.most); });
   return levers;
 }
 

@@ -18,13 +18,15 @@ inline const relief::Margins& margins_of(const Limit::Name& name) {
   return name.first == center::VIOLATION_KIND_FLOW ? relief::flow_margins : relief::voltage_margins;
 }
 
-/// A control that a plan may move. Moves are in pu, and count from the study's own value.
+/// A control that a plan may move, or a part of its room. Moves are in pu, and count from the study's own value.
 struct Lever {
   Control control;
   double per_pu = 1;  ///< Of its field's unit.
   double least = 0;
   double most = 0;
   double cost = 1;
+  /// The share of a move up, and of one down, that the relieved state sees.
+  std::array<double, 2> yields{1, 1};
 };
 
 /// For a flow, the units that run in the base case. For a voltage, also the setpoints and shunts that it feels.

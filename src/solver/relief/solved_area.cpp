@@ -34,13 +34,13 @@ RelievedState RelievedState::in(const peer::Assessment& assessment, std::shared_
     return {name};
   }
   const StateIndex index(std::move(states), outages);
-  const peer::OutageResult stage = name.is_settled() && found->has_settled()
-                                       ? found->settled()
-                                       : index.with_rotation(assessment, static_cast<int>(found - outages.begin()));
-  if (stage.no_solution() != peer::REASON_NONE) {
-    return {name};
-  }
-  return {name, stage, index.find(OutageKey{stage.key()}).value()};
+  const peer::OutageResult instant = index.with_rotation(assessment, static_cast<int>(found - outages.begin()));
+  const auto stage_of = [&](bool is_settled) {
+    const peer::OutageResult& result = is_settled && found->has_settled() ? found->settled() : instant;
+    return result.no_solution() == peer::REASON_NONE ? OutageStage{result, index.find(OutageKey{result.key()}).value()}
+                                                     : OutageStage();
+  };
+  return {name, stage_of(name.is_settled()), assessment.is_settled() ? stage_of(!name.is_settled()) : OutageStage()};
 }
 
 SolvedArea::SolvedArea(std::shared_ptr<const AreaSolver> solver, grid::Snapshot readings,
@@ -54,11 +54,20 @@ SolvedArea::SolvedArea(std::shared_ptr<const AreaSolver> solver, grid::Snapshot 
   AreaAtSnapshot area = at_snapshot(*solver_, readings_);
   division_ = std::make_unique<const Division>(std::move(area.solver), std::move(area.grid), Division::Terms::of(base));
   islands_ = division_->islands_in(base, *saved_);
+  for (auto loss = losses_.begin(); const OutageStage* stage : {&relieved_.stage, &relieved_.other_stage}) {
+    if (stage->result) {
+      loss->darkens = stage->result->islanding();
+      for (const center::OutageFindings& findings : findings_of(results, stage->result->key())) {
+        loss->load_mw += findings.lost_load_mw();
+      }
+    }
+    ++loss;
+  }
 }
 
 // Each island's state has those of the whole area, or none.
 Moves SolvedArea::moves() const {
-  for (const center::OutageState& state : relieved_.states) {
+  for (const center::OutageState& state : relieved_.stage.states) {
     if (const auto& saved = state.has_batch() ? state.batch().moves() : state.saved().moves(); !saved.empty()) {
       return load_moves(saved);
     }
@@ -76,17 +85,17 @@ const AreaIsland* SolvedArea::island_at(grid::BusIndex bus) const {
   return place < 0 || islands_.all[place].saved == nullptr ? nullptr : &islands_.all[place];
 }
 
-LinearIsland SolvedArea::linearised(const AreaIsland& island, bool after_outage) const {
+LinearIsland SolvedArea::linearised(const AreaIsland& island, const OutageStage& stage) const {
   const IslandModel& model = island.model;
   const Settled area(model.solver, model.solver->layout(), *model.grid, *model.network, island.result, *island.saved,
                      Settled::Purpose::reading);
-  if (const auto state = std::ranges::find(relieved_.states, island.number, &center::OutageState::island);
-      after_outage && state != relieved_.states.end()) {
-    return {island, rebuild(area, *state, rotation_of(relieved_.outage.value(), island.number)), true};
+  if (const auto state = std::ranges::find(stage.states, island.number, &center::OutageState::island);
+      state != stage.states.end()) {
+    return {island, rebuild(area, *state, rotation_of(stage.result.value(), island.number)), true};
   }
   const std::shared_ptr<Problem> problem = area.pose({}, nullptr);
   problem->anchor = anchor_of(*problem->network, island.saved->scope());
-  return {island, Interior(problem), after_outage};
+  return {island, Interior(problem), stage.result.has_value()};
 }
 
 peer::Tangents SolvedArea::tangents() const {

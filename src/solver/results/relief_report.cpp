@@ -42,12 +42,17 @@ ReliefReport::Plan plan_of(const center::ReliefOutcome& outcome, const SolvedAre
     return by_true_buses(std::move(report), area.solver(), area.readings())->violations;
   };
   const center::ReliefPlan& plan = outcome.plan();
+  using Lists = center::ReliefPlan::Violations;
+  const auto both = [&](const google::protobuf::RepeatedPtrField<center::Violation>& (Lists::*list)() const) {
+    return ReliefReport::Violations{named((plan.base_case().*list)(), (plan.outage().*list)()),
+                                    named(std::span<const center::Violation>(), (plan.other_stage().*list)())};
+  };
   const grid::Snapshot moves = grid::decode_snapshot(plan.moves());
   return {.changes = with_moves(changes, moves, area.solver().model().grid),
           .moves = moves_of(moves, area),
-          .new_violations = named(plan.base_case().new_ones(), plan.outage().new_ones()),
-          .worsened = named(plan.base_case().worsened(), plan.outage().worsened()),
-          .obstacles = named(plan.base_case().obstacles(), plan.outage().obstacles())};
+          .new_violations = both(&Lists::new_ones),
+          .worsened = both(&Lists::worsened),
+          .obstacles = both(&Lists::obstacles)};
 }
 
 }  // namespace

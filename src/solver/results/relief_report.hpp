@@ -30,12 +30,14 @@ struct ReliefReport {
     grid::Reading to;
     double from = 0;
   };
+  /// In the base case or the relieved stage, and in the outage's other stage.
+  using Violations = std::array<std::vector<ViolationReport>, 2>;
   struct Plan {
     std::string changes;
     std::vector<Move> moves;
-    std::vector<ViolationReport> new_violations;
-    std::vector<ViolationReport> worsened;
-    std::vector<ViolationReport> obstacles;
+    Violations new_violations;
+    Violations worsened;
+    Violations obstacles;
   };
 
   std::optional<RelievedValue> relieved;  ///< At the center that asked.
