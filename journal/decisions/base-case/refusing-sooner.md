@@ -38,10 +38,15 @@ two or three for its start, and the method promises both. So the ladder would sa
 that follows the one from no load never ran ahead, and Newton's method ran twice since an unused flat start was missing. With those mended it takes 24, and no verdict
 differs in 1,650 random base cases. Their mean fell by only 1 to 3%, since pivoting rules it. A large refusal gains 4 exchanges.
 
-**A plain overload was `late`.** With all load and generation times 1.3, `stitched-62k` took 144 exchanges and 267 MB, and `west-10k` at 1.5 took 161. Their noses lie inside an area,
+**An overload was `late`.** I scaled the models' loads and units and kept their first snapshots, which restate most loads but only half the units, so generation is far too high. At 1.3,
+`stitched-62k` took 144 exchanges and 267 MB, and `west-10k` at 1.5 took 161 to 199. With loads and units all scaled alike it takes 26 to 38. Their noses lie inside an area,
 so the X-nodes show no steep curve, and the long Newton and the pivoting ran: 85 exchanges, and most of the bytes. Leaving them out would switch a guard off by size.
 So they still run, but the deadline may end them once the curve from no load has turned, no plants are opposed and no root has been met. The snapshot is refused either way, and now
 it names suspects. With few ties the old rule stays, since there the last resorts do solve kept cases.
+
+That alone was not enough, as a real federation of `west-10k` at 200 ms showed: it was still `late`. The direct solve and the model's curve wandered for 28 and 56 exchanges in a row, so hope was given up only at 103.
+Now the later searches begin at 16 exchanges in place of 32, Newton's method from other starts begins once the curve from no load has turned, and their ends give up hope even while the model's curve goes on.
+That is at 62. The same run ends `diverged` after 24.7 s, with two suspects. It is a single run, on a busy machine.
 
 **What stands in the way.**
 

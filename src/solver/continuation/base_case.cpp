@@ -64,19 +64,21 @@ std::vector<CenterId> most_changed(const Parties& parties, const CheckedPoint& s
   return centers;
 }
 
+bool shows_nose(const Candidate& end) {
+  return !end.is_root() && end.reason != peer::REASON_UNDETERMINED;
+}
+
 /// The curve from no load ends before a tenth of the load, and is steep from its start. Limits and series capacitors
 /// also end it where there is a solution, but its first tangent then moves no X-node by over 0.06 pu.
 bool is_overwhelmed(const CheckedPoint& unloaded, const Candidate& end) {
   constexpr double most_share = 0.1;
   constexpr double least_move_pu = 0.15;
-  return !end.is_root() && end.reason != peer::REASON_UNDETERMINED && end.margin < most_share &&
-         unloaded->top_speed() > least_move_pu;
+  return shows_nose(end) && end.margin < most_share && unloaded->top_speed() > least_move_pu;
 }
 
 /// The curve has shown a nose at which the voltages run away.
 bool ends_steeply(const Candidate& end) {
-  return !end.is_root() && end.reason != peer::REASON_UNDETERMINED && end.point &&
-         end.point->top_speed() > continuation::steep_tangent;
+  return shows_nose(end) && end.point && end.point->top_speed() > continuation::steep_tangent;
 }
 
 class BaseCase {
@@ -303,8 +305,29 @@ class BaseCase {
     }
     if (start) {
       co_await early_[stage].run_ahead(scout.coordinator_, scout.search(stage, start));
+      note_early_ends();
     }
     co_return true;
+  }
+
+  /// The curve from the model can wander for long after the other searches have ended.
+  void note_early_ends() {
+    const auto is_in_vain = [this](Stage stage) { return early_[stage].end_in_vain() != nullptr; };
+    if (const Candidate* loaded = early_[no_load_curve].end_in_vain(); loaded != nullptr && shows_nose(*loaded)) {
+      has_failed_ = true;
+      if (std::ranges::all_of(std::array{given_relaxation, flat_relaxation, brief_textbook}, is_in_vain) &&
+          early_[headroom].has_ended()) {
+        give_up_hope_if_large();
+      }
+    }
+  }
+
+  /// For where the curve from no load has turned, and the usual searches have ended. The rest would outlast the cycle
+  /// between distant centers, and turn an emergency into a snapshot that is late.
+  void give_up_hope_if_large() {
+    if (!has_few_ties() && !best_.is_root() && !coordinator_.lower_root() && !must_restart()) {
+      give_up_hope();
+    }
   }
 
   Task<CheckedPoint> begin_stage(Stage stage) {
@@ -545,7 +568,7 @@ class BaseCase {
       co_return true;
     }
     const Candidate loaded = co_await in_turn(no_load_curve, unloaded);
-    has_shown_nose_ = !loaded.is_root() && loaded.reason != peer::REASON_UNDETERMINED;
+    has_shown_nose_ = shows_nose(loaded);
     is_overwhelmed_ = !has_come_near_ && is_overwhelmed(unloaded, loaded);
     // Near the whole load it takes both curves to show that, and no opposed plants.
     has_collapsed_ = ends_steeply(loaded) &&
@@ -606,10 +629,8 @@ class BaseCase {
     if (origin_ && !is_tangled_) {
       consider(co_await in_turn(brief_textbook, plain_start(), has_usual_plain_start()));
       needs_longer = !has_collapsed_ && !best_.is_sound() && coordinator_.exchanges() >= coordinator_.budget();
-      // What is left would outlast the cycle between distant centers, and turn an emergency into a snapshot that is
-      // late.
-      if (!has_few_ties() && has_shown_nose_ && !best_.is_root() && !coordinator_.lower_root() && !must_restart()) {
-        give_up_hope();
+      if (has_shown_nose_) {
+        give_up_hope_if_large();
       }
     }
     if (origin_ && needs_longer) {

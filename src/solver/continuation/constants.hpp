@@ -199,7 +199,7 @@ inline constexpr Extent flat_switchback_extent{.buses = 480'000, .bytes = 48'000
 /// For each curve of a base case, and half as many for a direct start. Most end within a dozen, but not near a nose.
 inline constexpr int base_path_exchanges = 56;
 /// A base case that has taken this many with no solution may have none. Its later searches then begin beside it.
-inline constexpr int doubtful_base_exchanges = 32;
+inline constexpr int doubtful_base_exchanges = 16;
 /// With few ties, those that turn out not to be needed cost little.
 inline constexpr int doubtful_exchanges_with_few_ties = 12;
 /// A small network's fallback has at least this many, for its rounds of switching and its draws.

@@ -18,6 +18,9 @@ class EarlySearch {
   Task<Candidate> in_turn(Coordinator& coordinator, Task<Candidate> search);
 
   [[nodiscard]] bool has_begun() const { return has_begun_; }
+  [[nodiscard]] bool has_ended() const { return ended_.has_value(); }
+  /// What it has found ahead of its turn, if that is neither a root nor a reason to search on.
+  [[nodiscard]] const Candidate* end_in_vain() const;
 
  private:
   bool has_begun_ = false;
