@@ -78,22 +78,35 @@ bool is_outage(const Interior& area) {
   return area.problem().stated_modes.empty();
 }
 
+/// In a step along the curve, or a prediction: only the rows of the factors that it reaches need be renewed. The review
+/// of a turn, which predicts no step at all, wants them all fresh.
+bool keeps_rows(const Interior& area, const peer::CurveStep& step) {
+  return is_outage(area) && !has_cheap_factors(area.network()) &&
+         (step.has_switching_rank() ? step.length() != 0 : step.slight_pu() > 0);
+}
+
 /// Most areas of a large island hardly move in a step, and then their factors serve the next one as well. That can
 /// cost exchanges, so it is for areas whose factors are dear.
 void renew_factors(Interior& area, const peer::Move& move) {
   const Tangent& tangent = area.tangent();
   const bool may_keep = !has_cheap_factors(area.network()) && tangent.factors && !move.newton().droops();
-  if (may_keep && (!move.has_curve() || move.wants_updates()) &&
+  const bool keeps = move.has_curve() && keeps_rows(area, move.curve());
+  if (may_keep && (!move.has_curve() || move.wants_updates() || keeps) &&
       area.is_within(continuation::driver_refactor_distance, *tangent.state)) {
     return;
   }
-  if (may_keep && move.has_newton() && is_outage(area)) {
+  if (may_keep && ((move.has_newton() && is_outage(area)) || keeps)) {
     // Rows that have moved by a small part of the step are no further off than Newton's method is anyway.
-    const double oldest = std::max(continuation::driver_refactor_distance, area.distance_from(*tangent.state) / 8);
-    area.refactor_moved(oldest, {}, !move.newton().undivided());
+    const double oldest = keeps ? 0 : area.distance_from(*tangent.state) / 8;
+    area.refactor_moved(std::max(continuation::driver_refactor_distance, oldest), {}, !move.newton().undivided());
     return;
   }
   area.refactor(!move.newton().undivided());
+}
+
+void take_modes(Interior& area, const peer::CurveStep& step, std::vector<Mode> modes) {
+  keeps_rows(area, step) ? area.switch_and_refactor(std::move(modes)) : area.set_modes(std::move(modes));
+  area.evaluate();
 }
 
 /// Says in `answer` if the step is too long to trust.
@@ -156,8 +169,7 @@ void switch_by_rank(Interior& area, const peer::CurveStep& step, std::vector<Bre
   if (const std::size_t rank = step.switching_rank(); rank > 0 && rank <= breaches.size()) {
     modes[breaches[rank - 1].bus] = step.to_other_limit() ? breaches[rank - 1].other_limit : breaches[rank - 1].wanted;
   }
-  area.set_modes(std::move(modes));
-  area.evaluate();
+  take_modes(area, step, std::move(modes));
   answer.set_limits_id(limits_id_of(area.state()));
 }
 
@@ -184,6 +196,9 @@ std::vector<Pair> step_for_rounding(const Linearisation& from, const peer::Move&
 
 void step_along_curve(Interior& area, const peer::Move& move, Answer& answer) {
   const peer::CurveStep& step = move.curve();
+  if (!area.tangent().factors && keeps_rows(area, step)) {
+    area.refactor();
+  }
   std::vector<double> from = area.boundary();
   require(step.corrector_size() == std::ssize(from) && step.tangent_size() == std::ssize(from),
           "a step covers the area's live halves");
@@ -193,7 +208,7 @@ void step_along_curve(Interior& area, const peer::Move& move, Answer& answer) {
   const auto line = std::make_shared<const GivenBoundary>(std::move(from), to);
   const auto point = std::make_shared<const Linearisation>(Position{area, area.boundary(), 0, line});
   if (step.has_switching_rank()) {
-    answer.set_trend(move.wants_updates() || !is_outage(area) ? 0 : trend_of(*point));
+    answer.set_trend(step.length() != 0 || !is_outage(area) ? 0 : trend_of(*point));
     switch_by_rank(area, step, breaches_after({point, step.length()}), answer);
     return;
   }
@@ -220,8 +235,7 @@ void step_along_curve(Interior& area, const peer::Move& move, Answer& answer) {
   }
   area.place(boundary_of(move));
   area.evaluate();
-  area.set_modes(std::move(modes));
-  area.evaluate();
+  take_modes(area, step, std::move(modes));
   if (step.marks()) {
     area.mark();
   }

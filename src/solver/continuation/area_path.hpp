@@ -27,6 +27,7 @@ struct PathPoint {
   peer::PathAnswer answer;  ///< Without the whole Jacobian, or what concludes a solve.
   UpdateHistory history;
   std::vector<double> asked_boundary;  ///< Of the move that led here.
+  WeakBusesOnce weak;
 
   /// A base case converges further than an outage, and so sends whole Jacobians in place of updates.
   [[nodiscard]] PathPoint after(const peer::Move& move, bool is_base_case) const;

@@ -14,12 +14,16 @@ namespace {
 /// The links after one that fails are of no use unless that is mended, so only a few are halved at a time.
 constexpr int most_halved_at_a_time = 4;
 
+/// A way that misses by so many times the allowed would mostly fail again in halves.
+constexpr double bend_beyond_halving = 1.8;
+
 /// The way to a state from the one before it.
 struct Stage {
   CheckedPoint to;
   int halvings = 0;
   std::optional<bool> is_linked;
   Shortcut shortcut;
+  double bend = 0;
 };
 
 Task<bool> test_link(Coordinator& coordinator, CheckedPoint from, Stage& stage) {
@@ -27,7 +31,7 @@ Task<bool> test_link(Coordinator& coordinator, CheckedPoint from, Stage& stage) 
   if (is_linked) {
     std::vector<Job<bool>> tests{[&](Coordinator& each) {
                                    return stage.shortcut.span ? stage.shortcut.span->leads_to(each, stage.to)
-                                                              : are_linked(each, from, stage.to);
+                                                              : are_linked(each, from, stage.to, &stage.bend);
                                  },
                                  [&](Coordinator& each) { return is_near_curve_elsewhere(each, stage.to); }};
     const std::vector<bool> passed = co_await in_parallel(coordinator, std::move(tests));
@@ -81,7 +85,11 @@ Task<std::vector<CheckedPoint>> cut(Coordinator& coordinator, CheckedPoint from,
     co_return std::vector<CheckedPoint>();
   };
   std::vector<Job<std::vector<CheckedPoint>>> jobs{
-      [&](Coordinator& each) { return find(each, from, stage.to, stage.halvings > 0); }, correct};
+      [&](Coordinator& each) {
+        return find(each, from, stage.to,
+                    stage.halvings > 0 || (each.parties()->is_large() && stage.bend > bend_beyond_halving));
+      },
+      correct};
   std::vector<std::vector<CheckedPoint>> found = co_await in_parallel(coordinator, std::move(jobs));
   std::erase_if(found[0], std::logical_not{});
   found[0].push_back(std::move(to));

@@ -12,7 +12,7 @@ namespace tieline::solver {
 /// a state of its share.
 bool is_on_curve(const CheckedPoint& point);
 
-/// Seeks states that cut the way between two in about equal parts: one, or up to three if the way has been cut before.
+/// Seeks states that cut the way between two in about equal parts: one, or up to three if halving it will not do.
 /// They are not trusted, and may be null.
 using StateFinder =
     std::function<Task<std::vector<CheckedPoint>>(Coordinator&, CheckedPoint from, CheckedPoint to, bool was_cut)>;

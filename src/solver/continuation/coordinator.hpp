@@ -46,7 +46,7 @@ struct CurveStep {
   double reach = 0;      ///< About the most that it may move a voltage.
   double until = 1;      ///< The share that it stops at.
   bool marks = false;    ///< The areas measure jumps from where it ends.
-  double slight_pu = 0;  ///< It need not stop at a limit that makes less of a difference.
+  double slight_pu = 0;  ///< A large island need not stop at a limit that makes less of a difference.
 };
 
 /// Of one party's plants that would break a limit rule. The driver's own area counts as the last party.

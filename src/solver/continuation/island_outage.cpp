@@ -59,11 +59,15 @@ std::shared_ptr<const Parties> parties_of(const OwnerView& view, const Island& m
            parties->send_updates ? std::optional(voltage_exponent(stiffness_of(part, whole))) : std::nullopt});
       const peer::Equivalent& equivalent = view.equivalents.at(center);
       parties->others.back().has_plants = shows_plants(equivalent);
-      if (parties->send_updates && !equivalent.is_frail() && leaves_alone(main.scopes.at(center), equivalent)) {
-        parties->others.back().spared_by = &equivalent;
-        parties->others.back().reactive_stiffnesses_pu = view.reactive_stiffnesses_pu.at(center);
-        parties->others.back().base_slack = view.area->base()->state.slack;
-      }
+    }
+  }
+  const bool spares = parties->send_updates || parties->is_large();
+  for (Parties::Party& party : parties->others) {
+    if (const peer::Equivalent& equivalent = view.equivalents.at(party.center);
+        spares && !equivalent.is_frail() && leaves_alone(party.scope, equivalent)) {
+      party.spared_by = &equivalent;
+      party.reactive_stiffnesses_pu = view.reactive_stiffnesses_pu.at(party.center);
+      party.base_slack = view.area->base()->state.slack;
     }
   }
   const auto& own_halves = view.area->equivalent().outline().halves();

@@ -8,13 +8,28 @@
 // fold, where the curve turns back in t.
 
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "solver/area/near_nose.hpp"
 #include "solver/area/reduced_area.hpp"
 
 namespace tieline::solver {
+
+/// Those of one state that no longer changes, found when they are first needed. Its links share them, and so do copies.
+class WeakBusesOnce {
+ public:
+  const WeakBuses& of(const Interior& area) const {
+    std::call_once(found_->first, [&] { found_->second.add(area); });
+    return found_->second;
+  }
+
+ private:
+  std::shared_ptr<std::pair<std::once_flag, WeakBuses>> found_ =
+      std::make_shared<std::pair<std::once_flag, WeakBuses>>();
+};
 
 class BoundaryCondition;
 
@@ -66,6 +81,7 @@ struct Linearisation {
   int sign = 1;
   double nearest_step = 0;  ///< The dt that leads to the nearest point of the curve.
   double distance = 0;      ///< To that point. Infinite if the equations are singular.
+  WeakBusesOnce weak;
 
   [[nodiscard]] double nearest_parameter() const { return at.parameter + nearest_step; }
   /// How fast the fastest coordinate moves along the tangent.

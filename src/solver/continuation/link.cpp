@@ -51,6 +51,11 @@ int step_exponent_for(const Equivalent& area) {
   return std::clamp(std::ilogb(flow_rounding_pu / stiffness_pu), finest, coarsest);
 }
 
+/// The distance that allows that miss. It crosses as a power of two, since an area's own buses may give it.
+float told_distance(double allowed_pu) {
+  return static_cast<float>(std::exp2(std::floor(std::log2(2 * allowed_pu))));
+}
+
 /// Of a step by node. No X-node counts, and half a tie stands for the whole, so that the borders play no part.
 double length_of(const Interior& area, std::span<const Pair> step) {
   const Network& network = area.network();
@@ -184,11 +189,14 @@ double fall_at(Node node, const Interior& from, const Interior& to, std::span<co
 /// Nothing if limits may take the voltages on a detour that is deep or harms one of the area's buses, or too many
 /// plants switch. A step back that `stops_short` cannot rule one out.
 std::optional<Responses> responses_of(const Interior& from, const Interior& to, std::span<const Pair> step_from,
-                                      std::span<const Pair> step_to, bool stops_short = false) {
-  WeakBuses weak;
-  weak.add(from);
+                                      std::span<const Pair> step_to, const std::array<WeakBusesOnce, 2>& weak_at,
+                                      bool stops_short = false) {
+  WeakBuses weak = weak_at[0].of(from);
   if (to.tangent().factors != from.tangent().factors || !weak.buses.empty()) {
-    weak.add(to);
+    const WeakBuses& later = weak_at[1].of(to);
+    weak.buses.insert(weak.buses.end(), later.buses.begin(), later.buses.end());
+    weak.magnification = std::max(weak.magnification, later.magnification);
+    weak.frailty = std::max(weak.frailty, later.frailty);
   }
   // Plants with no impedance between them hand over all at once, and their limit states make no difference.
   if (std::abs(to.ramp() - from.ramp()) < same_state && from.distance_from(to.state()) < same_state &&
@@ -290,6 +298,9 @@ class Link {
   /// False if the misses that the areas were given still stand.
   bool complete_misses(const Parties& parties, std::span<const peer::LinkAnswer> answers) {
     bool has_moved = false;
+    for (const peer::LinkAnswer& answer : answers) {
+      allowed_ = std::clamp<double>(answer.distance() / 2, allowed_, largest_miss_pu);
+    }
     for (int end = 0; end < 2 && !answers.empty(); ++end) {
       std::vector<std::vector<double>> remainders(answers.size());
       for (std::size_t party = 0; party < answers.size(); ++party) {
@@ -301,14 +312,17 @@ class Link {
   }
 
   /// Nothing if it misses by over that part of the allowed, or makes a detour.
-  [[nodiscard]] std::optional<OwnLink> own_part(double part = 1) const {
+  [[nodiscard]] std::optional<OwnLink> own_part(double part, double* bend = nullptr) const {
     const std::array misses_pu{ends_[0].own_miss(), ends_[1].own_miss()};
+    if (bend != nullptr) {
+      *bend = std::ranges::max(misses_pu) / allowed_;
+    }
     if (!std::ranges::all_of(misses_pu, [&](double miss) { return miss <= part * allowed_; })) {
       return std::nullopt;
     }
     const auto& [from, to] = std::tie(ends_[0].point, ends_[1].point);
-    auto responses =
-        responses_of(from.at.area.value(), to.at.area.value(), from.node_step(share(), 1), to.node_step(-share(), 1));
+    auto responses = responses_of(from.at.area.value(), to.at.area.value(), from.node_step(share(), 1),
+                                  to.node_step(-share(), 1), {from.weak, to.weak});
     if (!responses) {
       return std::nullopt;
     }
@@ -416,8 +430,7 @@ std::vector<peer::LinkQuestion> questions_about(const std::array<CheckedPoint, 2
                                                 const EndBoundaries& misses, const EndBoundaries& steps) {
   std::vector<peer::LinkQuestion> questions(ends[0].others().size());
   for (std::size_t party = 0; party < questions.size(); ++party) {
-    // To a power of two, since the driver's own buses may give it.
-    questions[party].set_distance(static_cast<float>(std::exp2(std::floor(std::log2(2 * allowed_pu)))));
+    questions[party].set_distance(told_distance(allowed_pu));
     for (const int end : {0, 1}) {
       peer::LinkEnd& told = *questions[party].add_ends();
       const Equivalent& area = *ends[end].others()[party];
@@ -459,7 +472,7 @@ Task<bool> is_near_curve_elsewhere(Coordinator& coordinator, CheckedPoint state)
   co_return co_await is_small_error_elsewhere(coordinator, state, state->corrector.boundary);
 }
 
-Task<bool> are_linked(Coordinator& coordinator, CheckedPoint from, CheckedPoint to) {
+Task<bool> are_linked(Coordinator& coordinator, CheckedPoint from, CheckedPoint to, double* bend) {
   if (from->sign != to->sign || !tangents_explain_distance(*from.point, *to.point)) {
     co_return false;
   }
@@ -472,7 +485,7 @@ Task<bool> are_linked(Coordinator& coordinator, CheckedPoint from, CheckedPoint 
     co_return false;
   }
   const bool has_moved = link.complete_misses(parties, *answers);
-  const std::optional<OwnLink> own = link.own_part();
+  const std::optional<OwnLink> own = link.own_part(1, bend);
   if (!own || !own->limits_allow_one_state(parties, *answers) || own->dips_near_a_nose(parties, *answers, {from, to})) {
     co_return false;
   }
@@ -502,7 +515,8 @@ Task<bool> passes_limits_elsewhere(Coordinator& coordinator, const CheckedPoint&
   return eases_elsewhere(coordinator, {state, state}, {step, step}, allowed_pu / 2);
 }
 
-peer::LinkAnswer answer_link(const Interior& from, const Interior& to, const peer::LinkQuestion& question) {
+peer::LinkAnswer answer_link(const Interior& from, const Interior& to, const peer::LinkQuestion& question,
+                             const std::array<WeakBusesOnce, 2>& weak) {
   require(question.ends_size() == 2, "a link has two ends");
   peer::LinkAnswer answer;
   const bool is_first = question.ends(0).has_step();
@@ -549,11 +563,14 @@ peer::LinkAnswer answer_link(const Interior& from, const Interior& to, const pee
     const Extents whole{way.distance(), to.state().slack - from.state().slack};
     auto responses = has_room_for_turn(whole, {tangents[0], tangents[stops_short ? 0 : 1]})
                          ? std::nullopt
-                         : responses_of(from, to, steps[0], steps[1], stops_short);
+                         : responses_of(from, to, steps[0], steps[1], weak, stops_short);
     for (int end = 0; end < 2; ++end) {
       peer::PlantResponse& told = *answer.mutable_ends(end)->mutable_plants();
       // A bend is judged again without the steps, so it cannot stand for a detour.
       responses ? told.Swap(&responses->plants[end]) : told.set_is_singular(true);
+    }
+    if (const float distance = told_distance(way.allowed_miss(0)); distance > question.distance()) {
+      answer.set_distance(distance);
     }
     const Dips dips = responses ? responses->dips : Dips();
     answer.set_dip(grade_of(dips.depth_pu, least_dip_pu));

@@ -23,7 +23,8 @@ double share_moving(double distance_pu, double speed);
 bool is_small_error(double error_pu, double speed);
 
 /// It takes one exchange, and a second if the other areas' part of r moves the boundary. False if the budget ends.
-Task<bool> are_linked(Coordinator& coordinator, CheckedPoint from, CheckedPoint to);
+/// `bend` is set to the driver's own miss over the allowed, if it gets so far.
+Task<bool> are_linked(Coordinator& coordinator, CheckedPoint from, CheckedPoint to, double* bend = nullptr);
 
 /// No link joins the last state to a turn at that share. But a plant may reach QMIN or leave QMAX between them, and the
 /// curve then recover, so that the turn lies on another piece of it. It takes one exchange. True if the budget ends.
@@ -75,7 +76,8 @@ Task<bool> is_small_error_elsewhere(Coordinator& coordinator, CheckedPoint state
 Task<bool> is_near_curve_elsewhere(Coordinator& coordinator, CheckedPoint state);
 
 /// An area's side of that. Both ends are evaluated, and have factors.
-peer::LinkAnswer answer_link(const Interior& from, const Interior& to, const peer::LinkQuestion& question);
+peer::LinkAnswer answer_link(const Interior& from, const Interior& to, const peer::LinkQuestion& question,
+                             const std::array<WeakBusesOnce, 2>& weak = {});
 
 /// The miss at `to` over what a link allows, as far as the driver's own area shows it. That takes no exchange.
 double own_bend_between(const Linearisation& from, const Linearisation& to);

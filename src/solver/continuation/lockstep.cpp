@@ -91,9 +91,7 @@ class Lockstep {
     CurveStep step = step_onward(*here().point, sign_, scale_ * longest_step(), scale_ * longest_share_);
     step.until = step.share > 0 ? until_ : -std::numeric_limits<double>::infinity();
     step.marks = !passes_noses_;
-    if (coordinator_.parties()->is_large() && !coordinator_.takes_care()) {
-      step.slight_pu = slight_part * std::abs(step.share) * here()->top_speed();
-    }
+    step.slight_pu = slight_part * std::abs(step.share) * here()->top_speed();
     step.length = std::exchange(must_correct_, false) ? 0 : step.length;
     corrections_ = step.length == 0 ? corrections_ + 1 : 0;
     const double whole = step.length;

@@ -419,6 +419,16 @@ class OutageCurve {
     if (way.end.has_turn() || !end_.last || !outage_tolerance.is_met_at(end_.last)) {
       end_ = way.end;
     }
+    // A span may have led to the chain's end. If that lies too near the turn, another does better than lockstep.
+    if (way.end.has_turn() && !lockstep_is_cheap_ && !is_alone(chain_.end()) &&
+        chain_.share() > way.end.share() - continuation::last_state_clearance &&
+        !std::exchange(has_planned_to_turn_, true)) {
+      if (chain_.share() > way.end.share() - continuation::last_state_clearance / 4) {
+        chain_.cut_at(way.end.share() - continuation::last_state_clearance);
+      }
+      failure_.reset();
+      co_return true;
+    }
     // Just before a turn, Newton's method would be slow.
     const double goal = way.has_arrived ? until : way.end.share() - continuation::last_state_clearance;
     if (way.end.has_turn() && (chain_.share() > goal || !holds(chain_.end()))) {
@@ -487,6 +497,7 @@ class OutageCurve {
   std::optional<double> failure_;  ///< The share at which a plan has failed, unless lockstep has got further since.
   double alone_from_ = 0;  ///< Before this share, the other areas have not borne out what the owner found alone.
   int setbacks_ = 0;
+  bool has_planned_to_turn_ = false;
   int broken_plans_ = 0;
   int breaks_ = 0;
   double scale_ = 1;  ///< Of the steps in lockstep.

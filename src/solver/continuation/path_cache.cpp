@@ -13,7 +13,9 @@ PathCache::Point PathCache::reach(const peer::PathQuestion& question, const std:
   if (!point) {
     point = question.has_after() ? find(question.after()) : start_of(question, start);
   }
-  if (point && done == question.moves_size() && !point->answer.failed() && point->area.voltages().empty()) {
+  // A search tries many predictions from one point, and each would factor it again.
+  const bool needs_factors = done == question.moves_size() || question.moves(done).curve().has_switching_rank();
+  if (point && needs_factors && !point->answer.failed() && point->area.voltages().empty()) {
     auto whole = std::make_shared<PathPoint>(*point);
     whole->area.evaluate();
     if (!whole->area.tangent().factors) {

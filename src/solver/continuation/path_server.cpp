@@ -55,6 +55,9 @@ PathCache::Point PathServer::reach(const peer::PathQuestion& path) const {
   return cache_.reach(path, [&] {
     PathPoint start = start_(path.scope(), path.start());
     start.answer.set_has_opposed_plants(path.outage() != 0 && has_opposed_plants(start.area));
+    if (start.area.tangent().is_base) {
+      start.weak = base_weak_;
+    }
     return start;
   });
 }
@@ -109,7 +112,7 @@ peer::PathAnswer PathServer::answer_about_link(const peer::PathQuestion& questio
     answer.set_failed(true);
   } else {
     require(from->area.tangent().factors && to->area.tangent().factors, "an area has answered at both ends of a link");
-    *answer.mutable_link() = answer_link(from->area, to->area, question.link());
+    *answer.mutable_link() = answer_link(from->area, to->area, question.link(), {from->weak, to->weak});
   }
   return answer;
 }

@@ -38,8 +38,9 @@ class PathServer {
   mutable PathCache cache_;
   /// The whole and the brief one, at the start of every outage that leaves this area alone.
   mutable std::array<BaseTest, 2> base_tests_;
+  WeakBusesOnce base_weak_;  ///< Likewise, as is the last.
   mutable std::once_flag opposed_once_;
-  mutable bool has_opposed_plants_ = false;  ///< Likewise.
+  mutable bool has_opposed_plants_ = false;
 };
 
 }  // namespace tieline::solver

@@ -187,8 +187,7 @@ Task<bool> Span::leads_to(Coordinator& coordinator, CheckedPoint to) {
   sections_.insert(sections_.end(), rest.begin(), rest.end());
   if (vicinity != nullptr) {
     // A far plant may shield a weak bus from less of a dip than its vicinity shows.
-    WeakBuses weak;
-    weak.add(from_->at.area.value());
+    const WeakBuses& weak = from_->weak.of(from_->at.area.value());
     for (Section& section : sections_) {
       section.link.dips.frailty = std::max(section.link.dips.frailty, weak.frailty);
     }
