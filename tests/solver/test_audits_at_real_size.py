@@ -42,6 +42,10 @@ def test_more_narrow_turns_than_a_search_can_pass_are_no_collapse(program):
     audit(program, "--random", 983030055, 1, "--only", "branch-10", *MANY_PLANTS, least_solved=0)
 
 
+def test_a_way_round_that_stalls_at_a_flat_turn_is_no_collapse(program):
+    audit(program, "--random", 983060029, 1, "--only", "branch-17", *MANY_PLANTS, least_solved=0)
+
+
 def test_padded_named_models(program):
     audit(program, "--random", 100_000_000, 4, "--named", "--outages", 10, "--padded", least_solved=30)
 

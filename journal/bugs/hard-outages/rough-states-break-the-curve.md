@@ -24,6 +24,10 @@ A short step along the curve also follows the rounding of its X-nodes. 983020068
 The state past such a turn is now offered to the chain as well. If links lead there, the turn was feigned by the band of the limit rules, and the curve goes on. That cured 916009216 of
 [`unbroken-curve-is-not-connected`](unbroken-curve-is-not-connected.md). What is left of that bug is the test of the branch beside a resonance.
 
+**A third, which my speed work brought out.** In 983060029 the way round a flat turn stalled 0.0002 pu beyond it, and nothing else found a root, so the turn was published as a collapse.
+Before `a4f1a200` that case had been `undetermined`. I first blamed the slight limits that lockstep now passes, but it stalls the same with none passed. Why each step there lands 0.0047 pu off is not known.
+A way round that stalls within 0.001 pu of a flat turn now leaves the outage `undetermined`.
+
 Threads also set one flag of doubt with a read and a write, so one could undo another's.
 
 | Range, with 201 plants | Cases | Faults | `undetermined` |

@@ -311,6 +311,8 @@ class SearchOffCurve {
       doubt_if(is_under_way());
     }
     if (!round.has_arrived) {
+      // A way back that has stalled at once does not tell a flat turn from a handover.
+      doubt_if(is_flat() && distance_between(end_.last->at, round.end.last->at) < widest_handover_pu);
       co_return Candidate{};
     }
     co_return co_await with_standing(coordinator, candidate_at_root(round.end.last));
