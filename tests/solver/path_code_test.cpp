@@ -106,26 +106,25 @@ TEST(PathCode, AnExchangeTakesHalfTheBytesOfItsVoltagesAndFlowsAsDoubles) {
   options.contingencies = 20;
   const synth::Study study = synth::make_study(options);
   std::size_t branch_test_bytes = 0;  // These are Jacobians.
-  int shared_branch_tests = 0;        // Each counts as an exchange of its own.
+  std::size_t asked_rows = 0;
   const Tap tap = [&](CenterId, const peer::Question& question, const peer::Answer& answer) {
     for (int index = 0; index < answer.several().each_size(); ++index) {
-      shared_branch_tests += question.several().each(index).path().tests_branch() ? 1 : 0;
       tap({}, question.several().each(index), answer.several().each(index));
     }
     for (const peer::Blend& blend : answer.path().blends()) {
       branch_test_bytes += question.path().outage() != 0 ? blend.ByteSizeLong() : 0;
     }
     branch_test_bytes += question.path().outage() != 0 ? answer.path().ends().ByteSizeLong() : 0;
+    const bool is_point = question.path().outage() != 0 && !question.path().tests_branch();
+    asked_rows += is_point ? answer.path().rounded_flows().flows().size() : 0;
   };
   const auto run = Federation(study.grid, study.outages, {.lanes = false, .tap = &tap}).solve();
   Cost sum;
   for (const auto& [id, cost] : run->hard_outages) {
     sum += cost;
   }
-  // Three of the four areas are asked. Each row has a voltage, a flow, a balanced flow and a slope.
-  const int asked_rows = 3 * options.ties;
-  const std::size_t rounded_exchanges = sum.exchanges + shared_branch_tests / 3 - run->hard_outages.size();
-  EXPECT_LT(sum.bytes - branch_test_bytes, rounded_exchanges * asked_rows * 4 * sizeof(double) / 2);
+  // Each row of a point has a voltage, a flow, a balanced flow and a slope. The links' bytes must fit in as well.
+  EXPECT_LT(sum.bytes - branch_test_bytes, asked_rows * 4 * sizeof(double) / 2);
 }
 
 /// Of two areas that are stiff sources at every X-node, to a driver that would go on asking.
