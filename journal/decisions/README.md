@@ -103,10 +103,12 @@
 - [Small networks in lockstep, from limit to limit](hard-outages/small-networks-in-lockstep.md): How is a leap to another legal state ruled out? *Partly superseded.*
 - [Sparing distant areas](hard-outages/sparing-distant-areas.md): Why did one hard outage of `areas-70k` send 12 MB, and which areas need not hear of a point?
 - [The last state that held](hard-outages/the-last-state-that-held.md): Why did it lie past the nose, what does correcting it cost, and how do several islands come to one share? *Partly superseded.*
+- [The longest chains](hard-outages/the-longest-chains.md): Between distant centers a snapshot waits for its longest hard outage. Why did some take 100 to 325 exchanges, where most take three?
 - [The owner decides alone](hard-outages/the-owner-decides-alone.md): Which of a hard outage's exchanges can its owner do without?
 - [The start's branch by a small matrix](hard-outages/the-starts-branch-by-a-small-matrix.md): How is an outage's start shown to be upper without six factorisations, or five Jacobians from every area?
 - [Turns by the curve's length, and what hard outages still cost](hard-outages/turns-by-the-curves-length.md): How is a turn found in a few exchanges, and what do hard outages still cost? *Partly superseded.*
 - [What a hard outage costs](hard-outages/what-a-hard-outage-costs.md): Where did its seconds and megabytes go on large networks, and what is shared now?
+- [Which searches decide](hard-outages/which-searches-decide.md): Can `src/solver/continuation` lose 1,900 lines by dropping the searches that newer ones have made needless? No: nearly each is some outage's only way to its state.
 
 ## Ledger
 

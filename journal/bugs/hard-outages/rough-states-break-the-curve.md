@@ -25,8 +25,10 @@ The state past such a turn is now offered to the chain as well. If links lead th
 [`unbroken-curve-is-not-connected`](unbroken-curve-is-not-connected.md). What is left of that bug is the test of the branch beside a resonance.
 
 **A third, which my speed work brought out.** In 983060029 the way round a flat turn stalled 0.0002 pu beyond it, and nothing else found a root, so the turn was published as a collapse.
-Before `a4f1a200` that case had been `undetermined`. I first blamed the slight limits that lockstep now passes, but it stalls the same with none passed. Why each step there lands 0.0047 pu off is not known.
-A way round that stalls within 0.001 pu of a flat turn now leaves the outage `undetermined`.
+Before `a4f1a200` that case had been `undetermined`. I first blamed the slight limits that lockstep now passes, but it stalls the same with none passed. Past one share, every step lands 0.0047 pu off the curve, however short it is. I take that for a switch, but have not traced which.
+My first cure left such a turn `undetermined`, and lost the true collapse of 778000000, which stalls alike. So the search now goes on from such a leap, if that is under 0.01 pu.
+That gets 778000000 clear of its turn, in 109 exchanges for 57. 983060029 gets to a share of 0.32 and stalls at a longer leap.
+A way round that stalls at a flat turn, or near it after it has got further, now leaves the outage `undetermined`.
 
 Threads also set one flag of doubt with a read and a write, so one could undo another's.
 

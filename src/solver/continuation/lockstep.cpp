@@ -17,6 +17,10 @@ using Answer = peer::PathAnswer;
 /// Of a step's length. Its end is then still well within the bend that is allowed.
 constexpr double slight_part = continuation::lockstep_bend;
 
+/// A switch can set the state off the curve, however short the step. A search that need not keep to one curve goes on
+/// from there once its steps are this short.
+constexpr double leaping_scale = 0.01;
+
 class Lockstep {
  public:
   Lockstep(Coordinator& coordinator, const CheckedPoint& start, Tolerance tolerance, double until)
@@ -40,6 +44,7 @@ class Lockstep {
     };
     sign_ = forward_sign;
     passes_noses_ = true;
+    roams_ = roams;
     longest_scale_ = scale_ = roams ? 1 : 0.5;
     // A flat curve can go back by several whole outages, and hardly move a voltage.
     const auto is_in_reach = [&] {
@@ -127,7 +132,8 @@ class Lockstep {
     const double moved = scale_ * std::abs(length);
     // A step that ends far from the curve may have passed two folds.
     const double allowed_distance =
-        std::max({continuation::lockstep_bend * longest_step() * moved, here()->distance, continuation::same_place});
+        std::max({continuation::lockstep_bend * longest_step() * moved, here()->distance,
+                  roams_ && moved < leaping_scale ? continuation::nose_width : continuation::same_place});
     if (is_cut_short && length < -continuation::longest_step_back && passed_.size() > 1) {
       retrace();
     } else if (!next && is_at_zero_voltage()) {
@@ -201,6 +207,7 @@ class Lockstep {
   double longest_scale_ = 1;
   double longest_share_ = continuation::lockstep_share;
   bool passes_noses_ = false;
+  bool roams_ = false;
   bool must_correct_ = false;  ///< A turn lies just ahead, but the last point is too far off the curve to show it.
   CurveEnd end_;
 };

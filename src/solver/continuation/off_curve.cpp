@@ -311,8 +311,12 @@ class SearchOffCurve {
       doubt_if(is_under_way());
     }
     if (!round.has_arrived) {
-      // A way back that has stalled at once does not tell a flat turn from a handover.
-      doubt_if(is_flat() && distance_between(end_.last->at, round.end.last->at) < widest_handover_pu);
+      // A way that stalls at once, or nearby once it has got further, does not tell a flat turn from a handover.
+      const bool got_further = std::ranges::any_of(round.passed, [this](const CheckedPoint& point) {
+        return point->at.parameter > end_.share() + continuation::margin_accuracy;
+      });
+      doubt_if(is_flat() && distance_between(end_.last->at, round.end.last->at) <
+                                (got_further ? continuation::longest_switchback : widest_handover_pu));
       co_return Candidate{};
     }
     co_return co_await with_standing(coordinator, candidate_at_root(round.end.last));
