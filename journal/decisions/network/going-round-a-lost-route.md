@@ -42,7 +42,8 @@ Only one end dials, and it may have nothing to send. So the other end tells it o
 | And the detour repeats the short messages that the cut may have swallowed | 0.59, 0.78, 0.63, 0.55 | 1.45, 1.53, 1.47, 1.43 |
 
 So a cut adds 0.4 s, or 0.8 across a wide area, once. The aim of twice the usual time holds only for snapshots that take that long. Less would take a lost packet for a cut.
-From 64 replicas on, the look for stalls is rarer, and [the wait longer](narrow-links-in-a-crowd.md).
+I was wrong that a full link always acknowledges something: among 14 centers, two links of 2 Mbit/s caused one needless detour in a snapshot. A connection that has got over a loss in the last
+half minute now waits four times as long. That run was not repeated. From 64 replicas on, the look for stalls is rarer, and [the wait longer](narrow-links-in-a-crowd.md).
 
 **What it leaves.** A carrier that is paused keeps its tunnels silent for up to 20 s. The nine
 pairs of replicas draw their carriers apart, so that is a partial cut, which costs a snapshot no more than it did.

@@ -47,14 +47,20 @@ std::int64_t TcpState::overflow_since(const TcpState& before) const {
 }
 
 // A lone packet that is lost is sent again after 200 ms and a round trip or two. A crowd fills narrow links, which then
-// lose it again, and each detour would add a handshake to them.
+// lose it again, and each detour would add a handshake to them. So may a link that has lately got over a loss.
 bool StallWatch::begins(Instant now, const TcpState& state, int crowd) {
   constexpr std::chrono::milliseconds beyond_round_trips(250);
+  constexpr std::chrono::seconds loss_remembered(30);
+  constexpr int times_longer_after_a_loss = 4;
   if (!is_owed_still(state)) {
+    if (std::exchange(resent_segments_, state.resent_segments) != state.resent_segments) {
+      lossy_until_ = now + loss_remembered;
+    }
     debt_ = state.unacknowledged_for ? std::optional(Debt{now - *state.unacknowledged_for, state.delivered_bytes})
                                      : std::nullopt;
   }
-  return debt_ && now - debt_->since > crowd * crowd * (beyond_round_trips + 3 * state.least_round_trip) &&
+  const int times = crowd * crowd * (now < lossy_until_ ? times_longer_after_a_loss : 1);
+  return debt_ && now - debt_->since > times * (beyond_round_trips + 3 * state.least_round_trip) &&
          !std::exchange(debt_->is_overdue, true);
 }
 

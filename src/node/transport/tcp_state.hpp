@@ -50,6 +50,8 @@ class StallWatch {
   [[nodiscard]] bool is_owed_still(const TcpState& state) const;
 
   std::optional<Debt> debt_;
+  std::uint32_t resent_segments_ = 0;  ///< When bytes were last seen to arrive.
+  Instant lossy_until_;
 };
 
 /// Tells whether a connection has lately lost over one segment in a hundred.
