@@ -31,7 +31,7 @@ Programs ran at the same time on the same four cores. Like runs differ by up to 
 | The sweep's tables are packed in its own order, and the buses in double precision follow each stage | With the next: an evaluation of 19,812 buses takes 27 ns a bus for 38 when held |
 | An owner's lane needs no double precision while its residual is over 0.003 pu, or once it has stopped | The owner's takes 30 ns for 46. Without this row, about 34 |
 | The forward solve takes each neighbourhood's twigs and trunk together, and fetches the next | 14.1 ns for 15.9 there, and nothing in small areas |
-| The test for twists first finds the strained lines of all lanes together. The contrary lines' steps lie in rows | Under 1% each |
+| The test for twists first finds the strained lines of all lanes together. The contrary lines' steps lie in rows. An owner packs its own boundaries together | Under 1% each |
 
 The last four rows took the batches of `faults-65k` to 0.92, so all take 0.83. They gain nothing on `stitched-62k`, whose areas fit the cache.
 
@@ -53,6 +53,7 @@ Kernels were compared in one process, with the variant drawn for each iteration.
 | The backward solve by neighbourhoods too | 14.9 ns for 14.4 in the large area, and 6.9 for 6.2 in a small one |
 | Prefetching its sides, steps or factors | 14.4 to 15.2 |
 | A whole group takes no double precision while any lane is far out | One diverging lane kept the others from ending, and 12 more of 5,500 outages were handed on |
+| In an area with a high impedance, no further iteration if the lost lines add little to it; and no further passes once a residual stagnates (`experiments/lanes/earlier-ends.patch`, against 60717d22) | The owners sweep 24.4 million buses for 24.8, in a seventh of the list. That is not worth two weaker guards of accuracy |
 | Leaving proposals once the gap is under 1e-4 pu | The gap jumps back to 2e-4, and outages take more exchanges |
 
 ## Designs that were counted, and not built
@@ -69,5 +70,8 @@ A group sweeps 324 million buses in a warm snapshot: 132 in the owners' first so
 | A ladder that all areas climb | 20 faults dip at the ties or toward a frail bus. They cost about 5 CPU-s, and their ladders would cost some of that |
 
 The other solvable hard faults are 12 avalanches of plants, 8 whose limits may allow several states, and some 14 with other doubts.
+
+**What a last iteration is for.** In a fifth of all sweeps, a held area's first evaluation leaves 1e-5 to 3e-4 pu, and its second 1e-8. A bound on the step from the forward solve alone would end those
+after one, and save about 4% of the batches. It needs each bus's response in the norm of the remainder, which nothing computes today. In a tenth, one lane gains only two or three times in each iteration, and fifteen wait.
 
 **A wrong guess.** I expected one large item, since the batches stood a third above their floor. That third is twenty items of one or two percent.

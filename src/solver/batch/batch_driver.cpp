@@ -322,7 +322,10 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
     }
     spare_trial_reads(area_, owner_->own_grid, closed);
     std::vector<std::uint32_t> finished;
-    for (auto& attempt : attempts_) {
+    const PackedColumns packed = owner_->own_grid.pack_each(questions_.boundaries().view(), owner_->own_rows);
+    const std::vector<std::size_t> starts = packed.starts();
+    for (std::size_t place = 0; place < attempts_.size(); ++place) {
+      auto& attempt = attempts_[place];
       attempt->failed =
           attempt->failed || (attempt->closed_within_pu && attempt->seems_to_weaken && weakens_x_nodes(*attempt));
       if (attempt->failed) {
@@ -330,7 +333,7 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
       }
       if (attempt->closed_within_pu) {
         finished.push_back(step.finished.outages_size());
-        finish(*attempt, step);
+        finish(*attempt, packed.bytes.substr(starts[place], packed.sizes[place]), step);
         // From a good start, a loose outage could close before any exchange has shown that it is loose.
         if (attempt->own.weakness.is_loose()) {
           memory_.forget(attempt->outage, attempt->own.iterations);
@@ -364,7 +367,7 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
     }
   }
 
-  void finish(OutageIteration& attempt, Step& step) const {
+  void finish(OutageIteration& attempt, std::string boundary, Step& step) const {
     peer::OutageResult& result = *step.finished.add_outages() = std::move(attempt.result);
     result.set_key(raw(attempt.own.key));
     result.set_center(raw(area_.base->solver->center()));
@@ -380,7 +383,7 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
     if (!step.detail) {
       step.detail.emplace();
     }
-    attempt.own.record(area_, owner_->own_grid, owner_->own_grid.pack(attempt.own.boundary), *step.detail);
+    attempt.own.record(area_, owner_->own_grid, std::move(boundary), *step.detail);
   }
 
   std::shared_ptr<const Owner> owner_;
