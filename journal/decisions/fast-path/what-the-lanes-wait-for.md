@@ -54,6 +54,8 @@ Kernels were compared in one process, with the variant drawn for each iteration.
 | Prefetching its sides, steps or factors | 14.4 to 15.2 |
 | A whole group takes no double precision while any lane is far out | One diverging lane kept the others from ending, and 12 more of 5,500 outages were handed on |
 | In an area with a high impedance, no further iteration if the lost lines add little to it; and no further passes once a residual stagnates (`experiments/lanes/earlier-ends.patch`, against 60717d22) | The owners sweep 24.4 million buses for 24.8, in a seventh of the list. That is not worth two weaker guards of accuracy |
+| Proposals after a first gap of 0.005 pu, or a later one of 5e-4 that gained under 5 | In a fourteenth of `areas-70k`, 152 exchanges for 156, 2% more bytes, and as many hard outages |
+| Asking only the areas with a tenth of the gap | 174 exchanges, and 45 hard outages for 35 |
 | Leaving proposals once the gap is under 1e-4 pu | The gap jumps back to 2e-4, and outages take more exchanges |
 
 ## Designs that were counted, and not built
@@ -74,4 +76,10 @@ The other solvable hard faults are 12 avalanches of plants, 8 whose limits may a
 **What a last iteration is for.** In a fifth of all sweeps, a held area's first evaluation leaves 1e-5 to 3e-4 pu, and its second 1e-8. A bound on the step from the forward solve alone would end those
 after one, and save about 4% of the batches. It needs each bus's response in the norm of the remainder, which nothing computes today. In a tenth, one lane gains only two or three times in each iteration, and fifteen wait.
 
-**A wrong guess.** I expected one large item, since the batches stood a third above their floor. That third is twenty items of one or two percent.
+**Wrong guesses.** I expected one large item. There are twenty of one or two percent. The floor of 45 CPU-s that the manual gave included those, and the iterations alone need 14.
+
+## Beside lightsim2grid
+
+[The manual](../../../docs/performance.md#beside-lightsim2grid) has the ratios. They are from one run of `bench.peers STUDY --peers lightsim2grid --repeats 2 --sample 8` for each list, with the better of the peer's two times.
+The worse were 247 s and 2,850 s. Of 18 states that were compared, 13 agreed, and in five the peer broke the slack's rule. Several of its modes with the other ordering were given up in their trials.
+The federation took 160 CPU-s for `faults-65k` on those cores, where `solve_study` took about 100.
