@@ -44,7 +44,7 @@ def benchmark(arguments: argparse.Namespace, scratch: Path) -> Figures:
     crowd = Crowd(
         program, split(program, study, scratch / "federation", *rules.split_options(), *arguments.split).folder
     )
-    crowd.controls = controls = Controls(scratch / "controls", 0, arguments.slowdown, 0)
+    crowd.controls = controls = Controls(scratch / "controls", 0, arguments.slowdown, 0, narrow_every=0)
     os.environ.update(controls.environment, LD_PRELOAD=str(compiled("slow_clock.c", scratch, "-shared", "-fPIC")))
     with crowd.running(), ThreadPoolExecutor(1) as pool:
         run = Run(study, crowd, Workload(study, crowd, seed=1), period_s=0)
