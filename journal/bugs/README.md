@@ -550,6 +550,7 @@
 
 - [A nose hides in a dip between two limits](hard-outages/a-nose-hides-in-a-dip.md)
 - [A turn on another piece of the curve](hard-outages/a-turn-on-another-piece-of-the-curve.md)
+- [A margin was that of a turn on the way back](hard-outages/a-turn-on-the-way-back.md)
 - [The borders left a public outage undetermined](hard-outages/borders-leave-a-public-outage-undetermined.md)
 - [A collapse at the very end hides a state](hard-outages/collapse-at-the-very-end-hides-a-state.md)
 - [A collapse is called a shortfall](hard-outages/collapse-is-called-a-shortfall.md)

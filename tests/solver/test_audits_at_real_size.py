@@ -46,6 +46,11 @@ def test_a_way_round_that_stalls_at_a_flat_turn_is_no_collapse(program):
     audit(program, "--random", 983060029, 1, "--only", "branch-17", *MANY_PLANTS, least_solved=0)
 
 
+def test_a_margin_is_not_that_of_a_turn_on_the_way_back(program):
+    options = "--only", "generator-2", "--narrow-ranges", "--padded", *WORKING_PLANTS
+    audit(program, "--random", 993040074, 1, *options, least_solved=1)
+
+
 def test_padded_named_models(program):
     audit(program, "--random", 100_000_000, 4, "--named", "--outages", 10, "--padded", least_solved=30)
 

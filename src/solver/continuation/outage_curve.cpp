@@ -340,11 +340,12 @@ class OutageCurve {
     if (!passed.front() && ++broken_plans_ > 1 && starts_over_with_care()) {
       co_return true;
     }
-    if (!passed.front() || sequel.may_be_off_curve) {
+    if (!passed.front() || sequel.may_be_off_curve || (!sequel.turn.has_turn() && passes_by_its_turn())) {
       end_ = {};
       note_failure(chain_.share());
     } else if (sequel.turn.has_turn()) {
       end_ = sequel.turn;
+      has_leapt_to_turn_ = true;
       ends_at_turn ? note_failure(chain_.share()) : failure_.reset();
     } else if (!offer.is_borne_out) {
       end_ = {};
@@ -365,6 +366,11 @@ class OutageCurve {
       failure_.reset();
     }
     co_return true;
+  }
+
+  /// From afar, a search can leap over the first turn to one on the way back. A chain that has come near shows that.
+  [[nodiscard]] bool passes_by_its_turn() const {
+    return has_leapt_to_turn_ && end_.beyond && !is_alone(end_.last) && may_lie_on_another_piece(chain_.end(), end_);
   }
 
   /// Takes out of the plan the first waypoints that the other areas hardly feel, but for the last of those.
@@ -418,6 +424,7 @@ class OutageCurve {
     // A root that no chain reaches may still be the answer.
     if (way.end.has_turn() || !end_.last || !outage_tolerance.is_met_at(end_.last)) {
       end_ = way.end;
+      has_leapt_to_turn_ = false;
     }
     // A span may have led to the chain's end. If that lies too near the turn, another does better than lockstep.
     if (way.end.has_turn() && !lockstep_is_cheap_ && !is_alone(chain_.end()) &&
@@ -496,6 +503,7 @@ class OutageCurve {
   CurveEnd end_;
   std::optional<double> failure_;  ///< The share at which a plan has failed, unless lockstep has got further since.
   double alone_from_ = 0;  ///< Before this share, the other areas have not borne out what the owner found alone.
+  bool has_leapt_to_turn_ = false;  ///< That of `end_` was not reached in lockstep.
   int setbacks_ = 0;
   bool has_planned_to_turn_ = false;
   int broken_plans_ = 0;

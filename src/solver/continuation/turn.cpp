@@ -26,16 +26,6 @@ constexpr double least_heading = 0.3;
 constexpr int most_rounds = 10;
 constexpr int most_parts = 4;
 
-/// With no voltage held the curve bends sharply, and may only pass close by a piece on which a plant holds one. And a
-/// smooth nose lies twice as far as the tangent at `from` says.
-bool may_lie_on_another_piece(const CheckedPoint& from, const CurveEnd& end) {
-  constexpr double furthest_by_tangent = 4;
-  const double explained_pu = furthest_by_tangent * from->top_speed() * (end.share() - from->at.parameter);
-  const bool is_far = distance_between(from->at, end.last->at) > widest_gap_pu + explained_pu;
-  return (!end.last.any(&peer::PathAnswer::holds_voltage) && end.beyond.any(&peer::PathAnswer::holds_voltage)) ||
-         is_far;
-}
-
 /// With no voltage held, the level can be so nearly free that a residual in another area turns the determinant's sign.
 /// The curve is then all but vertical long before, or has not grown steeper as it does toward a nose. Voltages that
 /// rise without bound count as a turn anyway.
@@ -99,6 +89,14 @@ bool keeps_its_signs(const CurveEnd& turn, std::span<const CheckedPoint> sides) 
 }
 
 }  // namespace
+
+bool may_lie_on_another_piece(const CheckedPoint& from, const CurveEnd& end) {
+  constexpr double furthest_by_tangent = 4;
+  const double explained_pu = furthest_by_tangent * from->top_speed() * (end.share() - from->at.parameter);
+  const bool is_far = distance_between(from->at, end.last->at) > widest_gap_pu + explained_pu;
+  return (!end.last.any(&peer::PathAnswer::holds_voltage) && end.beyond.any(&peer::PathAnswer::holds_voltage)) ||
+         is_far;
+}
 
 Task<std::optional<CurveEnd>> review_turn(Coordinator& coordinator, CheckedPoint last_state, CurveEnd turn) {
   std::vector<CheckedPoint> sides = co_await renew_sides(coordinator, turn);

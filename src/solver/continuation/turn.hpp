@@ -51,4 +51,8 @@ class TurnSearch {
 /// come forward again. It takes an exchange only if there are such areas.
 Task<std::optional<CurveEnd>> review_turn(Coordinator& coordinator, CheckedPoint last_state, CurveEnd turn);
 
+/// With no voltage held the curve bends sharply, and may only pass close by a piece on which a plant holds one. And a
+/// smooth nose lies twice as far as the tangent at `from` says.
+bool may_lie_on_another_piece(const CheckedPoint& from, const CurveEnd& end);
+
 }  // namespace tieline::solver
