@@ -13,7 +13,8 @@ the same four cores of a busy machine, one after the other, with every sixth fau
 | 42 replicas | 24.8 | 6.1 | 1.1 |
 
 So the replicas repeat next to nothing. The whole list took 154 to 162 CPU-s at their workers, on those cores. The 111 were from a quieter hour, and the rest is
-[a full machine's](a-full-machine.md) slower threads. The protocol's share is a fifth here and a fifteenth on 32 threads, since much of it goes with the time.
+[a full machine's](a-full-machine.md) slower threads. In `continent-250k` the largest item that is not the solver's is
+clearing new pages, at 4% of the workers. The protocol's share is a fifth here and a fifteenth on 32 threads, since much of it goes with the time.
 
 ## The rig
 
@@ -61,6 +62,14 @@ With the wide and narrow windows and the order, a replica of the largest center 
 
 Before these changes, a pause 0.5 s before the end had added 0.56 s to 5.96. On four real cores, one at 20 s of 50 added nothing that shows.
 
+A shorter list has a larger share under way, and a batch is not checkpointed before its fast path ends. These are single runs of the kept code on four busy cores, where the
+largest center's first replica was struck at about two thirds. **So the aim of a fifth is missed there.** The calm snapshots have other readings.
+
+| s | Calm | Paused | Killed |
+|---|---|--:|--:|
+| `stitched-62k` | 3.0 to 4.3 | 4.1 | 4.8 |
+| Every sixth fault | 7.1 to 10.1 | 11.0 | 9.1 |
+
 ## Protocol threads that do not preempt
 
 `experiments/transport/messages-in-bulk.patch` had won four pairs on 32 cores. It ran again on three, alternately.
@@ -71,6 +80,11 @@ Before these changes, a pause 0.5 s before the end had added 0.56 s to 5.96. On 
 | 40 members with five collapses, s | 3.8, 4.9, 4.1, 3.8 | 4.8, 4.3, 4.6, 4.9 |
 
 It saves a fortieth of the CPU time, and every hop of a long chain then waits for a worker's turn to end. It stays an experiment.
+
+## Settling
+
+`synth:devices` took 7.0 CPU-s on four busy cores, and 10.5 with `--settle`, against 10.8 for that at `3f79856e`: one warm snapshot each. The cluster's share is a third
+either way, and the workers' profile is flat.
 
 ## Small things
 
