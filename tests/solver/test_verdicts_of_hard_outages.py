@@ -427,6 +427,11 @@ def test_the_fast_path_connects_no_state_past_a_turn_just_wider_than_the_limit(p
     audit(program, 953021076, "--only", "branch-46")
 
 
+@open_bug("link-passes-a-narrow-turn")
+def test_the_general_path_connects_no_state_past_a_turn_just_wider_than_the_limit(program):
+    audit(program, 955000171, "--stiff-links", "--open-ties", "--only", "generator-3")
+
+
 def test_a_stiff_tie_hides_no_neighbours_plant_behind_a_capacitor(program):
     audit(program, 953200008, "--stiff-links", "--only", "generator-3,busbar-12")
 

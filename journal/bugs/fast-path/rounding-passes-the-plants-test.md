@@ -23,4 +23,6 @@ with the first, and 1,000 with the second, they found:
 | 953100012 and four more | A tie is open at its owner's end, and charged from an unsolved island. Its loss was called solved | It is not studied, like any live element of such an island |
 | 953100372 | A false collapse on the general path, also without the options | Not of the fast path |
 
+With both options, 1,500 later networks had one fault, on the general path. In 955000171, `generator-3` is `connected` past a turn of 0.0101 pu. It is open as `link-passes-a-narrow-turn`, and its cause is not known.
+
 **Tests.** In `test_verdicts_of_hard_outages.py`, by those seeds.
