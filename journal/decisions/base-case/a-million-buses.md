@@ -77,3 +77,8 @@ The first two together took 24 of its hard outages from 22.3 CPU-s to 19.9, side
 
 The bill leaves out what the protocol repeats. Every replica offered its outline, which in `hundred` is 5.3 MB for 1.8 (counted). Where all copies would take
 over a round trip of 100 Mbit/s, only a center's first fit replica now does. If that one has failed unnoticed, the combiner asks, as it always did for a missing one.
+
+## On real machines
+
+`hundred` ran on 100 machines before these changes: two snapshots were published, in 29.0 and 25.4 s. The base case ended at 12.5 s, with the machines 97% idle.
+The gains above are bytes and CPU seconds in `solve_study`. What they take off those 12.5 s had not been measured when this was written.
