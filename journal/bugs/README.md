@@ -950,6 +950,7 @@
 - [A forecast was read by a later model](studies/old-forecast-takes-a-later-model.md)
 - [Sound studies failed beside a neighbour on 0.7.0](studies/old-neighbour-gets-sound-studies-refused.md)
 - [A minority's partial cuts made studies late](studies/partial-cuts-make-studies-late.md)
+- [A plan that set off a scheme was called a cure](studies/plan-sets-off-a-scheme.md)
 - [A forecast's own second try was called overtaken](studies/repeated-forecast-is-called-overtaken.md)
 - [A study credited its changes with what an amendment did](studies/study-after-an-amendment-clears-violations.md)
 - [A study closes a breaker in vain](studies/study-closes-a-breaker-in-vain.md): In CGMES and IIDM, devices behind an open breaker are imported as out of service. A study that closes the breaker leaves them off, and does not say so.

@@ -171,10 +171,12 @@
 - [A center's own word clears it](snapshots/a-centers-own-word-clears-it.md): Who is believed when others accuse a center that says it ran?
 - [A late failure in a long list](snapshots/a-late-failure-in-a-long-list.md): What does a replica that fails near the end of `faults-65k` add, and what would cut that?
 - [A long absence](snapshots/a-long-absence.md): What can an estimate still know of a center that has been away for an hour?
+- [A plan by trials](snapshots/a-plan-by-trials.md): How is a redispatch found that a real AC solve confirms, in a few round trips?
 - [A snapshot's critical path](snapshots/a-snapshots-critical-path.md): What is the floor across a wide area, and which queues stood in its way?
 - [A study is a job](snapshots/a-study-is-a-job.md): How does a solve that is never published run beside the live ones?
 - [An estimate, whatever troubles a member](snapshots/an-estimate-whatever-troubles-a-member.md): When does an estimate start, whom does it do without, and why does a lone submitter still start the deadline?
 - [Between the base case and the outages](snapshots/between-the-base-case-and-the-outages.md): Who reduces the boundary system, on how many threads, and how do large equivalents travel?
+- [Factors across borders](snapshots/factors-across-borders.md): How does each center get the derivatives of one center's flow by its own controls, while every model stays at home?
 - [Fifty and a hundred centers](snapshots/fifty-and-a-hundred-centers.md): What sets the time with many centers on small machines?
 - [Keeping bulk off the critical path](snapshots/keeping-bulk-off-the-critical-path.md): Which bytes and hops need nobody wait for?
 - [Keeping finished work through failures](snapshots/keeping-finished-work.md): What must siblings know so that a failover, or many in a row, repeats little?
