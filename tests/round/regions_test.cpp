@@ -184,6 +184,17 @@ TEST_F(AmongMembers, ADelegateHasTheDetailsOfAFailedReplicaRestored) {
   EXPECT_EQ(federation.counted("fresh_attempt"), 0);
 }
 
+TEST_F(AmongMembers, ASnapshotOutlastsTheLossOfAllDetailsOfADelegate) {
+  cost_of(merging, [&](ReplicaId, ReplicaId victim) {
+    federation.siblings().drop_if([this, victim, struck = snapshot](ReplicaId from, ReplicaId, const auto& envelope) {
+      return snapshot == struck && from == victim && envelope.intra_center().has_details();
+    });
+    federation.world().after(60ms, [this, victim] { federation.machine(victim).crash(); });
+  });
+  EXPECT_GT(federation.counted("detail_restored"), 10);
+  EXPECT_LE(federation.counted("fresh_attempt"), 1);
+}
+
 TEST_F(AmongMembers, ASpoiltQuestionIsSentAgainByItsOwner) {
   federation.allow_malformed();
   bool is_spoilt = false;

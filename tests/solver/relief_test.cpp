@@ -300,7 +300,7 @@ TEST_P(Reliefs, HavePlansThatDoWhatTheySay) {
     const bool has_new = !std::ranges::includes(violations_in(relief, *relief.first), violations_in(relief, *run));
     const bool lists_new =
         plan.base_case().new_ones_size() + plan.outage().new_ones_size() + plan.other_stage().new_ones_size() > 0;
-    EXPECT_TRUE(lists_new || !has_new);
+    EXPECT_TRUE(plan.base_case().new_ones_size() + plan.outage().new_ones_size() > 0 || !has_new);
     EXPECT_TRUE(!plan.is_cured() ||
                 (!lists_new && sense * plan.after() <= sense * before.limit.value_or(sense * 1e99) + 1e-6));
 

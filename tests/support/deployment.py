@@ -58,7 +58,8 @@ class Installed(Replica):
                 return NO_ANSWER
 
     def model(self):
-        return (self.folder / "model.m").read_text()
+        named = self.folder / "model.csv"
+        return (named if named.exists() else self.folder / "model.m").read_text()
 
     def post_model(self, case):
         files = {"case": case, "contingencies": (self.folder / "contingencies.csv").read_text()}
