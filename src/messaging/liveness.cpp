@@ -394,8 +394,12 @@ void Liveness::watch_siblings(Duration recently) {
   }
 }
 
+// In a crowd a snapshot takes seconds, and a probe at every tick would be most of a member's messages.
 void Liveness::follow_siblings(Duration period) {
   const Instant now = context_.runtime.now();
+  if (const int crowd = ledger::crowd_of(peers_.size()); crowd > 1) {
+    period = std::max(period, std::min(crowd * tick_period(), most_allowance));
+  }
   for (const ReplicaId sibling : outbox_.siblings()) {
     if (Peer& peer = peers_.at(sibling); trusted(sibling) && now - peer.probed_at >= period) {
       peer.following.push_back(now);
