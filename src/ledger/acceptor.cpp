@@ -41,14 +41,14 @@ void send_once_synced(Context& context, const std::vector<ReplicaId>& to, peer::
 
 }  // namespace
 
-void answer_prepare(Context& context, ReplicaId proposer, const peer::Ballot& ballot) {
+void answer_prepare(Context& context, ReplicaId proposer, const peer::Ballot& ballot, const peer::Ballot& known) {
   if (declines(context, ballot)) {
     return;
   }
   context.log.promise(ballot);
   peer::LedgerMessage reply;
   peer::LedgerMessage::Vote& vote = *reply.mutable_promised() = vote_on(context, ballot);
-  if (context.log.votes().has_accepted()) {
+  if (context.log.votes().has_accepted() && rank(context.log.votes().accepted().ballot()) > rank(known)) {
     *vote.mutable_accepted() = context.log.votes().accepted();
   }
   vote.set_overridden(context.overridden());

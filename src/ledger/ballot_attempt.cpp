@@ -12,6 +12,12 @@ using namespace std::chrono_literals;
 
 BallotAttempt::BallotAttempt(Context& context, const Survey& survey, peer::Ballot ballot)
     : context_(context), survey_(survey), ballot_(std::move(ballot)), known_boots_(survey.answering_boots()) {
+  // Its own promise comes first, so that the others' need not each bring a copy of the same record.
+  if (const rows::Votes& own = context_.log.votes();
+      !ballot_.cold() && context_.seated() && own.has_accepted() && rank(ballot_) >= rank(own.promised())) {
+    proposal_ = own.accepted();
+    context_.log.promise(ballot_);
+  }
   begin(Phase::preparing);
 }
 
@@ -165,6 +171,9 @@ void BallotAttempt::ask() {
   peer::LedgerMessage message;
   if (phase_ == Phase::preparing) {
     *message.mutable_prepare() = ballot_;
+    if (proposal_ && !ballot_.cold()) {
+      *message.mutable_known() = proposal_->ballot();
+    }
   } else {
     *message.mutable_accept() = *proposal_;
   }

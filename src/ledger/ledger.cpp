@@ -290,7 +290,7 @@ class Replica final : public Ledger {
       early_request_ = {from, message};
     } else if (message.has_prepare()) {
       proposer_.notice(message.prepare());
-      answer_prepare(context_, from, message.prepare());
+      answer_prepare(context_, from, message.prepare(), message.known());
     } else {
       proposer_.notice(message.accept().ballot());
       answer_accept(context_, relay_.pass_on(from, message), message.accept());

@@ -174,5 +174,22 @@ TEST_F(Traffic, SendsALongRecordOnceOverNarrowLinks) {
   }
 }
 
+TEST_F(Traffic, FinishesTheSlotOfALostProposerWithoutACopyFromEveryReplica) {
+  start();
+  declare_everywhere();
+  const ReplicaId proposer = replica(2, 1);
+  cluster.network().drop_if([&](ReplicaId from, ReplicaId to, const peer::LedgerMessage& message) {
+    return message.has_accepted() && to == proposer && from.center != to.center;
+  });
+  const auto begin = [&] {
+    cluster.machine(proposer).run([&] { cluster.ledger(proposer).propose(solution(1)); });
+    cluster.world().after(400ms, [&] { cluster.machine(proposer).crash(); });
+  };
+  const auto is_done = [&] { return cluster.ledger(replica(1, 0)).outcome(SnapshotId{1}).has_value(); };
+  const Cost cost = measure("its proposer lost", begin, is_done);
+  EXPECT_LT(cost.time, 5s);
+  EXPECT_LT(cost.bytes, 4 * solution(1).ByteSizeLong() * centers());
+}
+
 }  // namespace
 }  // namespace tieline::ledger
