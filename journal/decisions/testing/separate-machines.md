@@ -108,7 +108,7 @@ The first two and `areas-70k` had a base case and one outage checked. The answer
 - **`hundred`** has only eight hard outages. Its base case brings 61 MB to the combiner. A full link looks like silence: each snapshot had 1,360 hedges, and a second combiner.
 - **`areas-70k`** was hurried by the deadline. I had expected links or round trips alone. But its busiest center needs 22 s of its four cores, so the work must fall as well.
 - **`members-300`** collapsed, although one machine with one replica each takes 10 s. Hubs do nothing at a distance, so all 900 replicas connected with each other, which took 78 s.
-  Messages took eight times the CPU of the solver. The combiner was a member with one core, and the ledger alone took 6 to 10 s.
+  Messages took eight times the CPU of the solver. The combiner was a member with one core, and [the ledger took 3.3 s](../network/narrow-links-in-a-crowd.md).
 - **`strained-62k`** fell from 45 s. What is left is one outage of 118 exchanges, and a minor island whose base case takes 40 round trips.
 
 The pass took 153 core-hours.
