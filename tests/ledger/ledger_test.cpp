@@ -339,5 +339,34 @@ TEST(FaultsDeathTest, ADamagedEntryIsNeverServed) {
   EXPECT_DEATH(static_cast<void>(cluster.ledger(replica(1, 0)).entries(0, 1)), "empty this replica's data folder");
 }
 
+TEST(Promise, ReportsALaterRecordThanTheOneThatItsProposerHas) {
+  using std::chrono::seconds;
+  Cluster cluster(1, {1, 1, 1});
+  const ReplicaId outvoted = replica(1, 0);
+  const ReplicaId winner = replica(2, 0);
+  cluster.start_all();
+  ASSERT_TRUE(cluster.settle(seconds(10)));
+  cluster.network().drop_if([&](ReplicaId from, ReplicaId to, const peer::LedgerMessage& message) {
+    return from != to && message.has_accept();
+  });
+  cluster.ledger(outvoted).propose(published(1, "accepted by its proposer alone"));
+  cluster.world().run_for(seconds(1));
+  cluster.network().drop_if([&](ReplicaId from, ReplicaId to, const peer::LedgerMessage& message) {
+    return from != to && (from == outvoted || to == outvoted || message.has_entries());
+  });
+  cluster.ledger(winner).propose(published(1, "chosen"));
+  ASSERT_TRUE(
+      cluster.world().run_until([&] { return cluster.ledger(winner).outcome(SnapshotId{1}).has_value(); }, seconds(5)));
+  // The third replica must not finish the slot itself.
+  cluster.network().drop_if([&](ReplicaId from, ReplicaId to, const peer::LedgerMessage& message) {
+    return from == winner || to == winner || (from != outvoted && message.has_prepare());
+  });
+  cluster.world().run_for(seconds(10));
+  const std::optional<Entry> outcome = cluster.ledger(outvoted).outcome(SnapshotId{1});
+  ASSERT_TRUE(outcome);
+  EXPECT_EQ(outcome->record.published().pin(), "chosen");
+  EXPECT_EQ(cluster.violation(), "");
+}
+
 }  // namespace
 }  // namespace tieline::ledger

@@ -66,6 +66,7 @@ A solution of 300 centers has 37 kB. Its proposer learns the round trip from sho
 **The price** is in the last column: acceptors finish a lost proposer's long record 2 s later. A proposer that wants the slot does not wait for that.
 
 The second change touches safety. A proposer that has accepted something promises its own ballot at once, and names that proposal in its `prepare`. A vote at or below it cannot change the highest of the promises, so the model is the same. Cold ballots are left as they were.
+The storm did not catch a planted fault that left out later records too, so `Promise.ReportsALaterRecordThanTheOneThatItsProposerHas` was written, and does.
 
 Longer waits for short records too, with the branches of the tree chosen among the first to promise, made one refusal of `AnOutcomePassesACollectorThatIsNeverDone` miss its 0.6 s. Both were taken out. I did not find which did it.
 
