@@ -20,6 +20,21 @@ The cores were 81 to 90% idle. All figures below are read from those runs' logs,
 **The price** of the first cure is that a center which freezes in the middle of a solve gets that cycle's estimate at the deadline, and not after two seconds. One that dies
 is disconnected, and still gets it at once.
 
+## What they gave
+
+The same machines then ran `8e36c73b`, which also has that hour's changes to the solver, the uplink and the ledger. So no cure was timed alone. The simulator shows the last by itself: 4.2 s became under 1.
+
+| `members-300`, one run | Before: first snapshot; second | After: two snapshots |
+|---|---|---|
+| From the last submission | 34 s; refused | 28 and 30 s |
+| CPU-s | 4,775 in the second | 1,160 |
+| From the first replica with the base to the last | 6.3 s; 5.8 | 0.4 s among the centers |
+| From the base to the largest center's equivalents | 2.3 s; 3.3 | 0.9 and 0.8 s |
+| The same for the median member | 4.6 s; 6.4 | 4.4 and 4.0 s |
+
+**The aim of 15 s is missed.** The largest center uses 99 CPU-s, which keep its 8 cores busy for 15 s, and its last chains take 5 s more. Making slow members leaves hardly helped the median member, so
+they were not what held the trees up. In one snapshot a single seal came 4 s after most. That looks like the same late probe, of a call for a manifest, and was not traced.
+
 ## Wrong guesses
 
 I first had the hubs combine at any distance. When a near hub then failed on a hundredth of a core, 2 of 20 refusals took over the promised 4 s, and up to 4.7. With the old order the slowest takes 3.6 s.

@@ -47,7 +47,7 @@ Three replicas, the first snapshot, on five cores with slowed clocks. The machin
 | Whole | Trims each second | Stopped among its first batches, with 20 GB live |
 | Whole | A quarter of the share, and trims that do not wait in the background | Stopped at 35 GB after 80 s, among its hard outages, with 21 GB live |
 
-**So the aim of 40 GB for the whole list is not shown.** The trims had never run in a busy snapshot, since background jobs wait for all others. Every center is at one
+**So the aim of 40 GB for the whole list was not shown then.** The trims had never run in a busy snapshot, since background jobs wait for all others. Every center is at one
 batch and one hard outage by then, so no window can give more. Of the 21 GB, 6.7 are reductions, 2.9 the owners' Jacobians and rounded reductions, 1.1 details
 and about 2 the caches of paths. The sampling misses perhaps a tenth, the idle replicas take 3.3 GB, and the rest is holes in huge pages.
 
@@ -61,3 +61,7 @@ They are not: over 43 new reductions, 8.9 MB of 44.2 were new, and a fifth of th
 | Keep every remainder | 90 MB more for each owner |
 | Pass differences up the tree | Twice the products on that way, and other bits |
 | **Multiply again, and keep the highest for the next reduction** | Chosen. Five hard outages took 6.5 CPU-s in place of 7.7 |
+
+With that, the whole list was published with three replicas in at most **35.8 GB**, and 1,270 CPU-s. That is one run of the first snapshot at `a214ee1d`, on four cores with clocks slowed 8 times, about 90 GB
+available and a deadline of 300 s. Its answers were not checked. After 167 s it held 30.9 GB, where the run before the sharing held 34.6 and was still growing. Other changes to the solver lie between the two.
+With more memory free, more drivers start and more free pages are kept, so the peak can be higher.
