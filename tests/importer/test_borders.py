@@ -131,12 +131,32 @@ def test_a_raw_line_is_a_tie_from_whichever_end_it_is_written(program, tmp_path)
     assert flow == raw_case.flows(program, tmp_path / "whole")["L-1-3-B"]
 
 
-def test_a_raw_transformer_that_neighbours_write_from_opposite_ends_founds_no_federation(program, tmp_path):
+def transformer_between_areas(tmp_path, in_west, in_east):
     files, text = {"west": tmp_path / "west.raw", "east": tmp_path / "east.raw"}, raw_case.raw(33)
-    files["west"].write_text(text := text.replace("230,1,2,", "230,1,1,"))
-    files["east"].write_text(text.replace("\n3,4,0,", "\n4,3,0,"))
+    for path, record in zip(files.values(), (in_west, in_east), strict=True):
+        path.write_text(text.replace("230,1,2,", "230,1,1,").replace("\n3,4,0,'1 '", f"\n{record}"))
+    return files
+
+
+def test_a_raw_transformer_that_neighbours_write_from_opposite_ends_is_one_tie(program, tmp_path):
+    files = transformer_between_areas(tmp_path, "3,4,0,'1 '", "4,3,0,'1 '")
+    with founded(program, tmp_path, files, by_area=True) as centers:
+        for name, (_, watcher) in centers.items():
+            submitted(watcher.take("1.raw", files[name].read_bytes()))
+        assert {"T-3-4-1", "T-4-3-1"} <= set(own_flows(centers, 1))
+        ends = [
+            {tie["name"]: tie["id"] for tie in replica.get("/v1/solutions/1/area")["ties"]}
+            for replica, _ in centers.values()
+        ]
+    assert ends[0]["T-3-4-1"] == ends[1]["T-4-3-1"]
+
+
+def test_three_windings_that_neighbours_write_in_different_orders_found_no_federation(program, tmp_path):
+    winding = "1.0,0,0,500,0,0,0,0,1.1,0.9,1.1,0.9,33,0,0,0,0\n"
+    rest = f"'1 ',1,1,1,0,0,2,'T',1,1,1.0\n{'0.002,0.1,100,' * 3}1,0\n{winding * 3}3,4,0,'1 '"
+    files = transformer_between_areas(tmp_path, f"1,2,4,{rest}", f"2,1,4,{rest}")
     with (
-        pytest.raises(Refused, match="T-4-3-1 of east is T-3-4-1 of west"),
+        pytest.raises(Refused, match="T-2-1-4-1.* of east is T-1-2-4-1.* of west"),
         founded(program, tmp_path, files, by_area=True),
     ):
         pass

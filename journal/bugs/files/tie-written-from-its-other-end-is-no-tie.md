@@ -17,5 +17,5 @@ the order of the files.
 ## Test
 
 `test_a_raw_line_is_a_tie_from_whichever_end_it_is_written` and
-`test_a_raw_transformer_that_neighbours_write_from_opposite_ends_founds_no_federation`, in
+`test_three_windings_that_neighbours_write_in_different_orders_found_no_federation`, in
 `tests/importer/test_borders.py`.

@@ -62,5 +62,8 @@ the best and does nothing, and one search raised it in all eight trials for no g
 Both misses are one voltage of 0.84 pu in the area of 20,000 buses. Its outage is a hard one, and its plan took five trials to end at 0.899 against 0.9.
 The run before the last two changes had 0.69, 1.13, 1.18 and 5.55 s. The plan that had grown to 549 MW is back at 295.
 
+With the whole list, no delay and 14 replicas on four busy cores, 16 violations of the two largest areas took 0.3 to 1.0 s for factors, but for one at 2.3 s, and 0.6 to 5.2 s for
+a plan. Five plans took over 3 s, each with three trials or more. So the target holds for most flows, and not for deep voltage pockets in large areas.
+
 Seven snapshots took 1.16 to 1.37 s alone, and 1.17 to 1.62 s beside three reliefs: 0.15 s more in the mean. So "no snapshot is slower" is not quite met. As for any study, nothing new starts during a
 snapshot, but a computation that has begun runs to its end, and its messages are sent. That this is the cause was not shown.
