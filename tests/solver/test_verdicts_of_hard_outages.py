@@ -432,6 +432,16 @@ def test_the_general_path_connects_no_state_past_a_turn_just_wider_than_the_limi
     audit(program, 955000171, "--stiff-links", "--open-ties", "--only", "generator-3")
 
 
+@open_bug("base-case-out-beside-ties-of-no-impedance")
+def test_a_base_case_balances_beside_ties_of_no_impedance(program):
+    audit(program, 965005959, "--narrow-ranges", "--stiff-links", "--outages", "0")
+
+
+@open_bug("feeder-with-stiff-links-is-inexact")
+def test_an_outage_on_a_feeder_with_stiff_links_is_exact(program):
+    audit(program, 341315, "--feeders", "--stiff-links")
+
+
 def test_a_stiff_tie_hides_no_neighbours_plant_behind_a_capacitor(program):
     audit(program, 953200008, "--stiff-links", "--only", "generator-3,busbar-12")
 
