@@ -76,6 +76,23 @@ Longer waits for short records too, with the branches of the tree chosen among t
 - **Stepping aside.** Three late ticks made a far replica step aside, which 4 of 21 sampled replicas did, for a sibling on the same core. Among many centers, one that shares its machine now follows the rule for near peers.
 - **Siblings' probes.** In a crowd they are a tick times the crowd apart, up to 0.4 s. A paused sibling is noticed that much later.
 
+## On 300 machines again
+
+That run had all but the shorter promises and the siblings' probes, and [the delegates' changes](members-as-delegates.md) too, so it shows no change's own gain. Nothing collapsed, and no detour was taken.
+The first snapshot was refused and the second took 39 s, since two starved machines submitted up to 34 s late. The third took 30.7 s, against the 15 asked.
+
+| s | Before | Second snapshot | Third |
+|---|--:|--:|--:|
+| Last outage of a lead to the last seal | 5 | 2.4 | 3.3 |
+| Last seal to the median and the last decision | 2.3; 3.3 | 0.3; 1.8 | 0.4; 0.9 |
+
+What is left is the outages: 16 s from the median equivalents, with 100 CPU-s at the largest owner.
+
+## Not cured
+
+21 centers of three, with 1.2 Mbit/s at the narrow ones, did not finish starting in 40 s of the rig's clock. Handshakes time out on the full link, and bring detours. The program of before the watch for stalls
+had not finished after 20 s either. So whether the watch feeds on a snapshot below 64 replicas was not found out.
+
 ## Not built
 
 - **Gathered announcements across a wide area.** They are a third of a member's messages to other centers, and the only ones that grow with the centers. But they cost 0.4 s at most, and a tree would take about as long.
