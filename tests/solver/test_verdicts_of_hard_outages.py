@@ -437,8 +437,7 @@ def test_a_base_case_balances_beside_ties_of_no_impedance(program):
     audit(program, 965005959, "--narrow-ranges", "--stiff-links", "--outages", "0")
 
 
-@open_bug("feeder-with-stiff-links-is-inexact")
-def test_an_outage_on_a_feeder_with_stiff_links_is_exact(program):
+def test_a_lost_tie_hides_no_residual_of_a_feeder(program):
     audit(program, 341315, "--feeders", "--stiff-links")
 
 

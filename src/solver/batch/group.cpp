@@ -68,7 +68,13 @@ class Group {
   [[nodiscard]] bool is_ladder() const { return cases_.front()->is_rung; }
   [[nodiscard]] bool is_proposal() const { return is_owner() && cases_.front()->only_steers; }
 
-  /// How many times a mismatch counts once a plant has switched.
+  /// What a plant or a tie takes up in the base factors leaves through other ties once it has switched, or is lost.
+  [[nodiscard]] bool diverts_residuals(const LaneCase& each) const {
+    return !each.correction.switches().empty() ||
+           std::ranges::any_of(each.cut_lines, [this](int line) { return line >= area_.base->network.branch_count; });
+  }
+
+  /// How many times a mismatch then counts.
   [[nodiscard]] double unseen_weight() const {
     return std::min(grid_.largest_weight(), batch::pending_flow_pu / batch::weak_aim_pu);
   }
@@ -203,9 +209,7 @@ class Group {
         accuracy.pending_flow_pu = forward_is_due_ ? inside.at_ties[lane] * grid_.largest_weight()
                                                    : at_border * batch::pending_flow_pu / interior_tolerance_pu;
         accuracy.remainder_pu = {inside.remainder.largest[lane], inside.remainder.pending[lane]};
-        // What a plant takes up in the base factors leaves through the ties once it has switched.
-        const double unseen_pu =
-            cases_[lane]->correction.switches().empty() ? 0 : accuracy.mismatch_pu * unseen_weight();
+        const double unseen_pu = diverts_residuals(*cases_[lane]) ? accuracy.mismatch_pu * unseen_weight() : 0;
         accuracy.pending_flow_pu = std::max(accuracy.pending_flow_pu, unseen_pu);
         residuals[lane] =
             std::max({accuracy.mismatch_pu, at_border, unseen_pu * interior_tolerance_pu / batch::pending_flow_pu});
