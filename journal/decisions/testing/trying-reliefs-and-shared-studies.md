@@ -38,6 +38,8 @@ Their results were right. The manual promised too much, and now says this. Two c
 The reference itself was wrong three times: about the open end of a tie, whose factor is rightly 0, about a tie to an isolated bus, and
 by rounding on a base of 1 MVA. Each was mended, and the network then agreed.
 
+After these cures, 24 fresh networks and 12 more faults, with 604 studies, broke no promise.
+
 Not tried: cuts between centers, and a reference of my own on a large network.
 
 ## The second reading of changed tests
@@ -55,3 +57,5 @@ Not tried: cuts between centers, and a reference of my own on a large network.
 | f79ef428, factors that are left out | It follows the interface, which lets those under a thousandth go |
 | c7cf9f13, new violations | **Weaker:** a row of the other stage could stand for a missing one. Mended |
 | 8e2fc2c0, 04c54c40, 4bb2d803 | No assertion, limit or seed changed. The storm has the same faults, and waits for the last |
+| 2c3bf0be, 38331263: the bytes of an exchange | The new Jacobians are left out as those that they replace were. The bound now counts rows, not their code, so it can fail, and it is 1% lower |
+| fd95f06d, the reversed transformer | The old refusal was lifted on purpose. The same files must now give one tie, and three windings keep the refusal |
