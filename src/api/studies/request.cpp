@@ -7,6 +7,7 @@
 
 #include "api/http.hpp"
 #include "api/json_reader.hpp"
+#include "base/key_text.hpp"
 
 namespace tieline::api {
 namespace {
@@ -173,7 +174,7 @@ bool read_advisory_setting(const std::string& body) {
 }
 
 study::StudyId parse_study_id(std::string_view text) {
-  const std::optional<std::uint64_t> id = node::parse_key(text);
+  const std::optional<std::uint64_t> id = parse_key(text);
   if (!id) {
     throw InputError(fmt::format("a study's ID has 16 hexadecimal digits, not \"{}\"", text));
   }

@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
 #include <set>
 #include <unordered_map>
 
+#include "base/key_text.hpp"
 #include "grid/model/names.hpp"
 #include "node/replica.hpp"
 #include "node/service/area_read.hpp"
@@ -167,13 +167,6 @@ Refusal given_up() {
   return {Obstacle::unavailable,
           "nothing was changed: this call has waited too long here, or its client has closed its side of the "
           "connection, or its token has ended; send it again"};
-}
-
-std::optional<std::uint64_t> parse_key(std::string_view text) {
-  std::uint64_t key = 0;
-  const bool is_key =
-      text.size() == 2 * sizeof key && std::from_chars(text.begin(), text.end(), key, 16).ptr == text.end();
-  return is_key ? std::optional(key) : std::nullopt;
 }
 
 std::string study_name(study::StudyId id) {

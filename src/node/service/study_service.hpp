@@ -88,9 +88,6 @@ class StudyService {
 /// For a write that has waited so long that a later one may have been confirmed, or whose token has ended.
 Refusal given_up();
 
-/// Sixteen hexadecimal digits, as in a study's ID and an outage's key.
-std::optional<std::uint64_t> parse_key(std::string_view text);
-
 /// As clients see it.
 std::string study_name(study::StudyId id);
 
