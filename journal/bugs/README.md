@@ -573,6 +573,7 @@
 - [Losing the last regulating unit still left outages unsolved](hard-outages/last-regulating-unit-lost-still-unsolved.md)
 - [The loss of the last unit that holds a voltage](hard-outages/last-regulating-unit-lost.md)
 - [At light load, an outage that raises the voltages was called a collapse](hard-outages/light-load-outage-called-a-collapse.md)
+- [Two links passed turns that were not narrow](hard-outages/link-passes-a-narrow-turn.md)
 - [Lockstep at doubtful noses fills the cycle](hard-outages/lockstep-at-noses-fills-the-cycle.md)
 - [Lost tie hides two noses](hard-outages/lost-tie-hides-two-noses.md)
 - [A lower root was published after a unit tripped](hard-outages/lower-branch-published-after-a-unit-trips.md)

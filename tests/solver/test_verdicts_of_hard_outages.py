@@ -427,9 +427,12 @@ def test_the_fast_path_connects_no_state_past_a_turn_just_wider_than_the_limit(p
     audit(program, 953021076, "--only", "branch-46")
 
 
-@open_bug("link-passes-a-narrow-turn")
 def test_the_general_path_connects_no_state_past_a_turn_just_wider_than_the_limit(program):
     audit(program, 955000171, "--stiff-links", "--open-ties", "--only", "generator-3")
+
+
+def test_no_link_passes_a_turn_that_only_the_angles_show(program):
+    audit(program, 340248, "--feeders", "--stiff-links", "--only", "branch-10")
 
 
 @open_bug("base-case-out-beside-ties-of-no-impedance")

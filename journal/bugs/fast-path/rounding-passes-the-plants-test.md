@@ -23,13 +23,13 @@ with the first, and 1,000 with the second, they found:
 | 953100012 and four more | A tie is open at its owner's end, and charged from an unsolved island. Its loss was called solved | It is not studied, like any live element of such an island |
 | 953100372 | A false collapse on the general path, also without the options | Not of the fast path |
 
-With both options, 1,500 later networks had one fault, on the general path. In 955000171, `generator-3` is `connected` past a turn of 0.0101 pu. It is open as `link-passes-a-narrow-turn`, and its cause is not known.
-With `--stiff-links`, 6,000 narrow-range networks and 1,500 feeders had three more, of which the first two are open. None came from the speed work that followed.
+With both options, 1,500 later networks had one fault, on the general path. In 955000171, `generator-3` is `connected` past a turn: [`link-passes-a-narrow-turn`](../hard-outages/link-passes-a-narrow-turn.md).
+With `--stiff-links`, 6,000 narrow-range networks and 1,500 feeders had three more, of which the first was left open. None came from the speed work that followed.
 
 | Network | Fault |
 |---|---|
 | 965005959 | The base case has a bus 0.012 pu out: `base-case-out-beside-ties-of-no-impedance` |
-| Feeder 340248 | The general path passes a turn of just 0.0100 pu in `branch-10` |
+| Feeder 340248 | The general path passes a turn in `branch-10`, under the same bug's name |
 | Feeder 341315 | The fast path's `branch-24` is 1.1e-4 pu out. In the base factors the lost tie took up a residual of 7e-6 pu, which in truth leaves through a long feeder. After the loss of a tie, a mismatch now counts as a pending flow, as it does after a switch |
 
 **Tests.** In `test_verdicts_of_hard_outages.py`, by those seeds.

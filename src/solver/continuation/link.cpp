@@ -156,6 +156,33 @@ std::ranges::minmax_result<double> steps_away(const State& end, const State& oth
   return range;
 }
 
+/// The most that such a step turns a line's angle away from the other end. Where plants hold the voltages, only the
+/// angles show a nose.
+double angle_away_pu(const Interior& end, const State& other, std::span<const Pair> step) {
+  const std::vector<double>& va = end.state().va;
+  double away_pu = 0;
+  for (int line = 0; const auto [from, to] : end.packed().ends) {
+    const double turn = (line++ < end.network().branch_count ? 1 : 2) * (step[from].p - step[to].p);
+    if (turn * (other.va[from] - other.va[to] - (va[from] - va[to])) <= 0) {
+      away_pu = std::max(away_pu, link_angle_weight * std::abs(turn));
+    }
+  }
+  return away_pu;
+}
+
+/// A plant switches, and both its output and its voltage move. At one share that takes a negative impedance, and the
+/// two states may lie on different pieces of the curve, however near they are.
+bool leaps_across_an_impedance(const Interior& from, const Interior& to) {
+  constexpr double least_leap_pu = 1e-3;
+  const std::vector<double> first_vm = from.regulated_after({}, 0);
+  const std::vector<double> last_vm = to.regulated_after({}, 0);
+  return std::ranges::any_of(to.packed().regulators, [&](const PackedNetwork::Regulator& each) {
+    return from.state().modes[each.bus] != to.state().modes[each.bus] &&
+           std::abs(last_vm[each.bus] - first_vm[each.bus]) > negligible_error_pu &&
+           std::abs(to.reactive(each.bus) - from.reactive(each.bus)) > least_leap_pu;
+  });
+}
+
 /// No plant switches, but one goes further into the band of the limit rules. In many short links it could pass a turn.
 bool creeps_past_a_limit(const Interior& from, const Interior& to) {
   if (from.state().modes != to.state().modes) {
@@ -200,7 +227,7 @@ std::optional<Responses> responses_of(const Interior& from, const Interior& to, 
   }
   // Plants with no impedance between them hand over all at once, and their limit states make no difference.
   if (std::abs(to.ramp() - from.ramp()) < same_state && from.distance_from(to.state()) < same_state &&
-      !creeps_past_a_limit(from, to)) {
+      !creeps_past_a_limit(from, to) && !leaps_across_an_impedance(from, to)) {
     return Responses{.dips = {.frailty = weak.frailty}};
   }
   const std::optional<SwitchingPlants> switching = plants_switching(from, to, step_from, step_to, weak);
@@ -208,7 +235,9 @@ std::optional<Responses> responses_of(const Interior& from, const Interior& to, 
     return std::nullopt;
   }
   const Detours& detours = switching->detours;
-  const double detour_pu = std::max(stops_short ? detours.stray_ahead_pu : detours.stray_pu, detours.dip_pu);
+  const double detour_pu =
+      std::max({stops_short ? detours.stray_ahead_pu : detours.stray_pu, detours.dip_pu,
+                angle_away_pu(from, to.state(), step_from), angle_away_pu(to, from.state(), step_to)});
   const std::array away{steps_away(from.state(), to.state(), step_from), steps_away(to.state(), from.state(), step_to)};
   const double fall_pu = -std::min(away[0].min, away[1].min);
   if (detour_pu > largest_miss_pu / 2 || std::max({fall_pu, away[0].max, away[1].max}) > largest_miss_pu) {
