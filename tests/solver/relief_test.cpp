@@ -317,5 +317,56 @@ TEST_P(Reliefs, HavePlansThatDoWhatTheySay) {
   EXPECT_GT(counts["cured"], 0);
 }
 
+/// With a rating for the busiest other branch, which its flow in the base case just passes.
+std::unique_ptr<Solve> solve_with_an_overload(const DrawnRelief& relief, grid::Snapshot moves) {
+  const auto run = relief.solve(relief.asker, moves);
+  if (!run) {
+    return nullptr;
+  }
+  grid::Numbering rows(run->centers().at(relief.asker).solver->model().grid, grid::Table::branch);
+  grid::Reading rating{Field::branch_rate_a, 0, 0};
+  for (const BranchReport& branch : relief.report_in(*run, false).branches) {
+    const double mva = 0.999 * std::max(std::abs(branch.from_mva), std::abs(branch.to_mva));
+    if (const auto row = rows.find(branch.element); row && *row != relief.order.position() && mva > rating.value) {
+      rating = {Field::branch_rate_a, *row, mva};
+    }
+  }
+  if (rating.value > 0) {
+    moves.readings.push_back(rating);
+  }
+  return relief.solve(relief.asker, moves);
+}
+
+// The search avoids new violations so well that no drawn plan has one by itself.
+TEST(ReliefPlans, ListAViolationThatEveryTrialBrings) {
+  int with_new = 0;
+  for (int seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Dice dice(seed);
+    std::optional<DrawnRelief> relief = DrawnRelief::drawn(random_study(seed), dice);
+    if (!relief || relief->order.is_voltage() || !make_violated(*relief, dice)) {
+      continue;
+    }
+    const SolvedArea area = relief->area_in(*relief->first, relief->asker);
+    PlanSearch search(area, relief->order, relief->others);
+    while (const std::optional<grid::Snapshot> readings = search.next()) {
+      const auto run = solve_with_an_overload(*relief, *readings);
+      search.take(run ? std::optional(relief->area_in(*run, relief->asker)) : std::nullopt);
+    }
+    if (search.readings().readings.empty()) {
+      continue;
+    }
+    const auto run = solve_with_an_overload(*relief, search.readings());
+    ASSERT_TRUE(run);
+    const Violated before = violations_in(*relief, *relief->first);
+    const auto is_new = [&](const auto& each) { return !std::get<0>(each) && !before.contains(each); };
+    const auto new_ones = std::ranges::count_if(violations_in(*relief, *run), is_new);
+    EXPECT_EQ(search.plan().base_case().new_ones_size(), new_ones);
+    EXPECT_FALSE(search.plan().is_cured() && new_ones > 0);
+    with_new += new_ones > 0 ? 1 : 0;
+  }
+  EXPECT_GT(with_new, 5);
+}
+
 }  // namespace
 }  // namespace tieline::solver::testing
