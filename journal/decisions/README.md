@@ -231,6 +231,7 @@
 - [The promise check of 0.7.0](testing/promise-check-of-0.7.0.md): Does a record of what clients sent and got, while replicas failed under load, bear out each promise?
 - [The promise check of 0.9.0](testing/record-after-the-cures-of-0.9.0.md): After the last fixes, does a record of what clients send and get under faults still fit the promises?
 - [The promise check after delegates and detours](testing/record-after-the-first-speed-work.md): With delegates, one working replica, detours and estimates by default, does a record under faults still fit the promises?
+- [The promise check after faster detours and shorter promises](testing/record-after-the-second-speed-work.md): After changes to detours, the ledger's repeats and promises, latecomers and blame, does a record under faults still fit the promises?
 - [Restoring the tests that 0.7.0 weakened](testing/restoring-weakened-tests.md): Was there a sound reason, and if not, does the old test pass?
 - [Runs under the sanitizers](testing/sanitizers.md)
 - [A second reading of the tests changed since 6a32d80](testing/second-reading-of-changed-tests.md)
