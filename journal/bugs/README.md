@@ -603,6 +603,7 @@
 - [A solvable outage left undetermined by the cut](hard-outages/solvable-outage-undetermined-by-the-cut.md)
 - [In a large area, limits that switched together passed for a nose](hard-outages/switchback-in-a-large-area-is-a-collapse.md): In a large network, a switchback can still pass for a nose
 - [Easy outages are undetermined beside a feeder of a few kilowatts](hard-outages/tiny-feeder-leaves-easy-outages-undetermined.md)
+- [Two floors of impedance](hard-outages/two-floors-of-impedance.md)
 - [Two noses change no sign](hard-outages/two-noses-change-no-sign.md)
 - [An unbroken curve was not connected](hard-outages/unbroken-curve-is-not-connected.md)
 - [A doubtful margin stood though lockstep had not reached it](hard-outages/undecided-lockstep-leaves-a-wrong-margin.md)
