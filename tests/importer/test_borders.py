@@ -156,7 +156,7 @@ def test_three_windings_that_neighbours_write_in_different_orders_found_no_feder
     rest = f"'1 ',1,1,1,0,0,2,'T',1,1,1.0\n{'0.002,0.1,100,' * 3}1,0\n{winding * 3}3,4,0,'1 '"
     files = transformer_between_areas(tmp_path, f"1,2,4,{rest}", f"2,1,4,{rest}")
     with (
-        pytest.raises(Refused, match="T-2-1-4-1.* of east is T-1-2-4-1.* of west"),
+        pytest.raises(Refused, match=r"T-2-1-4-1.* of east is T-1-2-4-1.* of west"),
         founded(program, tmp_path, files, by_area=True),
     ):
         pass

@@ -112,3 +112,29 @@ The first two and `areas-70k` had a base case and one outage checked. The answer
 - **`strained-62k`** fell from 45 s. What is left is one outage of 118 exchanges, and a minor island whose base case takes 40 round trips.
 
 The pass took 153 core-hours.
+
+## The second pass, at `a26774de`
+
+`members-300` ran at `8e36c73b`. The machines were not the same, and those of the first four rows had an older processor: `stitched-62k` took 1.4 times
+the CPU for the same work. So the two passes do not compare closely. The check of `hundred` also ran beside the three studies after it.
+
+| Study | Each snapshot, s | Base case | Equivalents | Outages | Decided | CPU-s | Busiest center | Idle |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| `stitched-62k` | 2.5 to 3.3, in eight | 1.0 | 1.2 | 2.4 / 2.9 | 3.2 | 24 | 3.8 | 93% |
+| `strained-62k` | 3.0, 4.7, 6.2, 4.5 | 2.4 | 2.5 | 5.5 / 6.0 | 6.2 | 65 | 16 | 91% |
+| `hundred` | 30.6 at first, 22.3, 22.7, 25.0 | 4.5 | 6.2 / 7.1 | 17.2 / 19.8 | 22.5 | 1,902 | 53 | 84% |
+| `areas-70k` | 55 at first, 53 | 2.4 | 2.9 / 3.3 | 49 / 52 | 53 | 2,180 | 124 | |
+| `members-300` | Refused at first, 39, 31 | 4.0 | 8.0 / 12.0 | 24.4 / 26.5 | 30.7 | 1,159 | 100 | 92% |
+
+The CPU of `members-300` is that of its second snapshot, and its phases are the third's.
+
+- **`hundred`** saves 8 s in the base case, and its last equivalents come 16 s sooner. But its outages now take 13 s. The busiest center's CPU rose by 1.8, which is more than the processors explain. That is untraced.
+- **`areas-70k`** did not gain. It was still hurried, with 6 outages `undetermined`. Its busiest center needs 31 s of four cores, so no change to the network can reach 15 s.
+- **`members-300`** no longer collapses. Its largest center needs 12 s of eight cores, nearly all for hard outages.
+- **`stitched-62k`** is slower than in the first pass. I put that down to the machines and the check beside it, but did not show it.
+
+**My mistakes.** I started the replicas and the clients of `members-300` in one command, so some clients began up to 30 s after the others. The first snapshot was pinned
+after 25 to 34 s and refused, and the second was pinned after 12 s. I also gave the checks of the three large studies too little time, and none ended. Only the two small studies' answers were checked.
+The centers did agree on each solution of `hundred` and `areas-70k`.
+
+The pass took 147 core-hours. All three large rows are now bound by the work of one center, which a single machine can measure.

@@ -118,3 +118,11 @@ The second pass was of `e98a4866`.
 - 953021076, `branch-46`, is `connected` past a turn of 0.0105 pu. It is older than the speed work, and `--no-lanes` gets it right. It was [rounding beside a stiff link](../../bugs/fast-path/rounding-passes-the-plants-test.md).
 - The three others have the right state without the mark `connected`: 983020066 `generator-1`, 983020068 `branch-6` and 983020072 `branch-2`.
   **They are new.** Of the seven networks from 983020066, `311f6ffe` has no such fault, `56e8343a` has one, `12d9a4ee` seven and `e98a4866` three. The cause is not traced.
+
+## Run 4, after the second speed work
+
+It was of `23b0df18`: 1,000 narrow ranges from 963090000, 1,000 feeders from 390000, 2,000 small networks from 953090000, 500 with working plants from 993090000,
+100 with 201 plants from 983090000, and 300 named models from 973090000. The seeds were chosen before the run, and are written here after it.
+
+It found one fault. In 963090802, `branch-2` was `connected` past a turn. The cure of [two like cases](../../bugs/hard-outages/link-passes-a-narrow-turn.md), made without knowing of it, cures it too.
+The ranges were not run again after that cure.

@@ -181,3 +181,29 @@ The method is the same. The first run of `fc607054` was disturbed again, by 131 
 | `members-300`, one replica | 10.2, 10.2, 10.3 | 45.8, 43.7, 40.4 | 0.23 | 231, 223, 233 | 992, 973, 807 | 30% |
 
 The two long lists gained less than `faults-65k`, which was the one that had been profiled.
+
+## After the second speed work: `23b0df18`, one machine
+
+The method is the same, and no run was disturbed.
+
+| Study | Slowest in each run, s | `fc607054` | Ratio of the medians | At `048437f1` | CPU-s | `fc607054` | Limit, s | Times the limit |
+|---|---|---|--:|--:|---|---|--:|--:|
+| `stitched-62k` | 0.97, 0.97, 0.94 | 1.39, 1.31, 1.25 | 0.74 | 0.80 | 19, 19, 19 | 30, 27, 27 | 0.4 | 2.4 |
+| `strained-62k` | 3.1, 2.2, 2.9 | 19.1, 3.7, 16.6 | 0.18 | 0.19 | 79, 51, 73 | 437, 78, 371 | 0.6 | 5 |
+| `faults-65k` | 12.3, 12.1, 10.6 | 22.7, 23.6, 21.1 | 0.54 | 0.56 | 359, 354, 305 | 615, 648, 582 | 3.2 | 3.8 |
+| `members-120` | 6.2, 5.9, 5.5 | 23.2, 24.5, 20.1 | 0.255 | 0.24 | 134, 122, 117 | 657, 681, 557 | 1.8 | 3.3 |
+
+These are the last replica's ends of the phases in the median run, in seconds, with the idle share of the cores.
+
+| Study | Base case | Equivalents | Outages | Sealed | Decided |
+|---|---|---|---|---|---|
+| `stitched-62k` | 0.13, 82% | 0.18, 76% | 0.89, 24% | 0.96, 61% | 0.97, 71% |
+| `strained-62k` | 0.22, 80% | 0.25, 66% | 2.83, 13% | 2.92, 62% | 2.93, 85% |
+| `faults-65k` | 0.20, 84% | 0.25, 58% | 11.8, 5% | 12.1, 46% | 12.1, 80% |
+| `members-120` | 0.55, 75% | 1.02, 26% | 5.23, 26% | 5.68, 41% | 5.92, 50% |
+
+**On one machine, this work gained next to nothing.** The ratios moved by no more than they vary between runs. The batches of `faults-65k` had fallen by a sixth in `solve_study`, and
+the cluster's CPU did not follow: its ratio is 0.58, and was 0.56. Its idle share fell from 12% to 5%, with a wider window of batches. More batches in flight may cost in the caches what the lanes saved, but that is a guess.
+
+**What stands in the way.** The outages keep the cores 74 to 95% busy. On four cores the cluster's workers cost what `solve_study` does, so the rest appears only when all 32 cores
+work. That points to memory or shared caches. Nobody has profiled a full, quiet machine, and that comes next.
