@@ -58,7 +58,8 @@ void path(int length, std::uint32_t cut, std::string_view bytes) {
 void predictor(int length, std::uint32_t cut, std::string_view bytes) {
   center::PackedPredictor packed;
   packed.ParseFromString(std::string(bytes.substr(0, cut)));
-  std::ignore = BoundaryPredictor(packed, length).decode(bytes.substr(cut), 1);
+  const BoundaryPredictor decoder(packed, length);
+  std::ignore = decoder.decode(bytes.substr(cut), decoder.starts_in(bytes.substr(cut), 2).back());
 }
 
 }  // namespace

@@ -37,7 +37,7 @@ class BitWriter {
 /// Past the end of its bytes it reads zeros.
 class BitReader {
  public:
-  explicit BitReader(std::string_view bytes) : bytes_(bytes) {}
+  explicit BitReader(std::string_view bytes, std::size_t position = 0) : bytes_(bytes), position_(position) {}
 
   std::uint64_t get(int count);
   void get_run(std::span<std::int64_t> values);
@@ -49,7 +49,7 @@ class BitReader {
 
  private:
   std::string_view bytes_;
-  std::size_t position_ = 0;
+  std::size_t position_;
 };
 
 /// For strings of nothing but runs of one `length`: those at `places`, which are in order.

@@ -10,7 +10,6 @@
 #include "grid/stored/packed_numbers.hpp"
 #include "solver/algebra/dense.hpp"
 #include "solver/algebra/wide_loops.hpp"
-#include "solver/codec/bit_stream.hpp"
 #include "solver/codec/rounding.hpp"
 
 namespace tieline::solver {
@@ -238,20 +237,37 @@ BoundaryPredictor::Chunk BoundaryPredictor::encode(const Matrix& counts) const {
   return chunk;
 }
 
-std::optional<std::vector<double>> BoundaryPredictor::decode(std::string_view chunk, int column) const {
+std::optional<float> BoundaryPredictor::read(BitReader& reader, std::vector<std::int64_t>& residuals) const {
+  if (reader.get(1) == 0) {
+    return std::nullopt;
+  }
+  const auto slack = std::bit_cast<float>(static_cast<std::uint32_t>(reader.get(slack_bits)));
+  for (int first = 0; const int end : run_ends_) {
+    reader.get_run({residuals.data() + std::exchange(first, end), residuals.data() + end});
+  }
+  return slack;
+}
+
+std::vector<std::size_t> BoundaryPredictor::starts_in(std::string_view chunk, int columns) const {
   BitReader reader(chunk);
   std::vector<std::int64_t> residuals(order_.size());
-  std::vector<double> counts(order_.size() + 1);
-  for (int next = 0; next <= column; ++next) {
-    if (reader.get(1) == 1) {
-      counts.back() = std::bit_cast<float>(static_cast<std::uint32_t>(reader.get(slack_bits)));
-      for (int first = 0; const int end : run_ends_) {
-        reader.get_run({residuals.data() + std::exchange(first, end), residuals.data() + end});
-      }
-    } else if (next == column) {
-      return std::nullopt;
-    }
+  std::vector<std::size_t> starts{0};
+  while (std::ssize(starts) < columns) {
+    read(reader, residuals);
+    starts.push_back(reader.position());
   }
+  return starts;
+}
+
+std::optional<std::vector<double>> BoundaryPredictor::decode(std::string_view chunk, std::size_t start) const {
+  BitReader reader(chunk, start);
+  std::vector<std::int64_t> residuals(order_.size());
+  const std::optional<float> slack = read(reader, residuals);
+  if (!slack) {
+    return std::nullopt;
+  }
+  std::vector<double> counts(order_.size() + 1);
+  counts.back() = *slack;
   for (int place = 0; place < weights_.rows(); ++place) {
     double sum = 0;
     for (int pivot = 0; pivot < std::min(place, weights_.columns()); ++pivot) {

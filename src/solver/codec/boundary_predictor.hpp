@@ -16,6 +16,7 @@
 
 #include "proto/packed.pb.h"
 #include "solver/algebra/matrix.hpp"
+#include "solver/codec/bit_stream.hpp"
 
 namespace tieline::solver {
 
@@ -33,11 +34,15 @@ class BoundaryPredictor {
   BoundaryPredictor(const center::PackedPredictor& packed, int rows);
 
   [[nodiscard]] Chunk encode(const Matrix& counts) const;
+  /// The bit at which each of a chunk's first `columns` begins. It costs as much as reading them.
+  [[nodiscard]] std::vector<std::size_t> starts_in(std::string_view chunk, int columns) const;
   /// Nothing for one that was left out.
-  [[nodiscard]] std::optional<std::vector<double>> decode(std::string_view chunk, int column) const;
+  [[nodiscard]] std::optional<std::vector<double>> decode(std::string_view chunk, std::size_t start) const;
 
  private:
   [[nodiscard]] Matrix residuals_of(const Matrix& counts) const;
+  /// Reads one column, and gives its slack unless it was left out.
+  std::optional<float> read(BitReader& reader, std::vector<std::int64_t>& residuals) const;
 
   std::vector<int> order_;
   Matrix weights_;  ///< By place in the order, and pivot.

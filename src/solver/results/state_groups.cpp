@@ -93,10 +93,21 @@ StateGroup::StateGroup(center::PackedStateGroup packed)
       grid_(packed_.exponents()),
       predictor_(packed_.predictor(), 2 * static_cast<int>(packed_.exponents().size())),
       ranks_(running_sums(packed_.rank_steps())),
-      rest_ends_(running_sums(packed_.rest_sizes())) {
+      rest_ends_(running_sums(packed_.rest_sizes())),
+      starts_(packed_.boundaries_size()) {
   require_sound(!ranks_.empty() && rest_ends_.size() == ranks_.size() &&
                 rest_ends_.back() == std::ssize(packed_.rests()) &&
                 packed_.boundaries_size() == (std::ssize(ranks_) + chunk_size - 1) / chunk_size);
+}
+
+std::size_t StateGroup::start_of(int index) const {
+  const int chunk = index / chunk_size;
+  const std::scoped_lock lock(mutex_);
+  if (starts_[chunk].empty()) {
+    const int left = static_cast<int>(ranks_.size()) - chunk * chunk_size;
+    starts_[chunk] = predictor_.starts_in(packed_.boundaries(chunk), std::min(left, chunk_size));
+  }
+  return starts_[chunk][index % chunk_size];
 }
 
 void StateGroup::find(std::int64_t rank, std::vector<center::OutageState>& found) const {
@@ -107,7 +118,7 @@ void StateGroup::find(std::int64_t rank, std::vector<center::OutageState>& found
     const std::int64_t start = index == 0 ? 0 : rest_ends_[index - 1];
     require_sound(state.ParseFromArray(packed_.rests().data() + start, static_cast<int>(rest_ends_[index] - start)));
     state.set_exponents(packed_.exponents());
-    if (auto boundary = predictor_.decode(packed_.boundaries(index / chunk_size), index % chunk_size)) {
+    if (auto boundary = predictor_.decode(packed_.boundaries(index / chunk_size), start_of(index))) {
       for (std::size_t row = 0; row + 1 < boundary->size(); ++row) {
         (*boundary)[row] = std::ldexp((*boundary)[row], -packed_.exponents()[row / 2]);
       }

@@ -2,6 +2,7 @@
 
 // The stored form of the states that batches leave, which are nine tenths of a snapshot's bytes. Nothing is rounded.
 
+#include <mutex>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -45,11 +46,17 @@ class StateGroup {
   void find(std::int64_t rank, std::vector<center::OutageState>& found) const;
 
  private:
+  /// Of the state's boundary in its chunk.
+  [[nodiscard]] std::size_t start_of(int index) const;
+
   center::PackedStateGroup packed_;
   BoundaryGrid grid_;
   BoundaryPredictor predictor_;
   std::vector<std::int64_t> ranks_;
   std::vector<std::int64_t> rest_ends_;
+  mutable std::mutex mutex_;
+  /// Of the chunks that have been read. Whoever reads all states would otherwise decode each sixty times.
+  mutable std::vector<std::vector<std::size_t>> starts_;
 };
 
 }  // namespace tieline::solver
