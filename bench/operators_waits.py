@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 import argparse
+import re
 import statistics
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -38,13 +40,27 @@ def time_live_list(federation: Federation, cycles: int) -> None:
     print(f"{len(waits_s)} reads at {reader.center}: median {statistics.median(waits_s):.3f} s, slowest {slowest}")
 
 
-def time_estimates(federation: Federation, cycles: int, is_down: bool) -> None:
-    """The last center is down, or its feed is silent."""
-    print(f"A solution took {publish(federation, 1):.1f} s, and the next {publish(federation, 2):.1f} s")
+def begin_trouble(federation: Federation, trouble: str, snapshot: int) -> None:
+    """Of the last center, before the others submit."""
     *present, absent = federation.replicas
-    if is_down:
+    file = federation.snapshot_files(1)[absent.center]
+    if trouble in ("down", "restarted"):
         federation.kill(absent)
+    if trouble == "restarted":
+        time.sleep(1)  # The equivalents are saved just after a solution.
+        at_once(present, federation.kill)
+        federation.restart(present)
+    elif trouble == "stale":
+        absent.submit(snapshot, (datetime.now(UTC) - timedelta(minutes=2)).strftime("%Y-%m-%dT%H:%M:%SZ"), file)
+    elif trouble == "wild":
+        absent.submit(snapshot, now(), re.sub(rb"(?<=,pd,)\S+", lambda load: b"%f" % (20 * float(load[0])), file))
+
+
+def time_estimates(federation: Federation, cycles: int, trouble: str) -> None:
+    print(f"A solution took {publish(federation, 1):.1f} s, and the next {publish(federation, 2):.1f} s")
+    present = federation.replicas[:-1]
     for snapshot in range(3, cycles + 3):
+        begin_trouble(federation, trouble, snapshot)
         files, began = federation.snapshot_files(1 + snapshot % 2), time.perf_counter()
 
         def wait_s(replica: Replica, snapshot: int = snapshot, files: dict[str, bytes] = files) -> float:
@@ -61,7 +77,7 @@ def time_estimates(federation: Federation, cycles: int, is_down: bool) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to tieline split.")
     parser.add_argument("study", type=Path)
-    parser.add_argument("wait", choices=["list", "down", "silent"])
+    parser.add_argument("wait", choices=["list", "down", "silent", "stale", "wild", "restarted"])
     parser.add_argument("--program", type=Path, default=Path("build/bin/tieline"))
     parser.add_argument("--cycles", type=int, default=3)
     options, settings = parser.parse_known_args()
@@ -72,7 +88,7 @@ def main() -> None:
             if options.wait == "list":
                 time_live_list(federation, options.cycles)
             else:
-                time_estimates(federation, options.cycles, options.wait == "down")
+                time_estimates(federation, options.cycles, options.wait)
 
 
 if __name__ == "__main__":

@@ -104,7 +104,8 @@ void AdvisorySchedule::review(std::vector<round::Pending> pending) {
     note_the_early(each, *wait.seen_at);
     // Beside an early center, the refusal is near, and the rest may be a moment behind.
     if (is_hopeless(each, wait.since) && !early_.contains(each.snapshot)) {
-      std::ranges::transform(each.missing, std::back_inserter(due.emplace_back(each.snapshot).absent), raw<CenterId>);
+      Lack& lack = due.emplace_back(Lack{.snapshot = each.snapshot, .lasted = host_.runtime.now() - wait.since});
+      std::ranges::transform(each.missing, std::back_inserter(lack.absent), raw<CenterId>);
     } else {
       planned_.erase(each.snapshot);
     }
@@ -112,7 +113,7 @@ void AdvisorySchedule::review(std::vector<round::Pending> pending) {
   std::erase_if(planned_, [this](const auto& each) { return !undecided_.contains(each.first); });
   for (Lack& lack : best_of(std::move(due))) {
     if (planned_.try_emplace(lack.snapshot, host_.runtime).second) {
-      plan(lack.snapshot, std::move(lack.absent), Occasion::pending);
+      plan(std::move(lack), Occasion::pending);
     }
   }
 }
@@ -185,7 +186,7 @@ void AdvisorySchedule::plan_soon(Lack lack) {
   if (refused_.empty()) {
     scope_.after(burst_span, [this] {
       for (Lack& each : best_of(std::exchange(refused_, {}))) {
-        plan(each.snapshot, std::move(each.absent), Occasion::refusal);
+        plan(std::move(each), Occasion::refusal);
       }
     });
   }
@@ -203,13 +204,15 @@ Duration AdvisorySchedule::turn() const {
          (static_cast<int>(std::bit_width(rank)) + (is_first ? 0 : host_.self.index)) * (1 + crowds) * turn_length;
 }
 
-void AdvisorySchedule::plan(SnapshotId snapshot, std::vector<std::uint32_t> absent, Occasion occasion) {
+void AdvisorySchedule::plan(Lack lack, Occasion occasion) {
+  auto& [snapshot, absent, lasted] = lack;
   std::ranges::sort(absent);
   const Digest name =
       Digest::of(fmt::format("advisory {} {} {}", raw(snapshot), raw(occasion), fmt::join(absent, " ")));
   const StudyId id{std::stoull(name.hex().substr(0, 2 * sizeof(StudyId)), nullptr, 16)};
   const Scope& scope = occasion == Occasion::refusal ? scope_ : planned_.at(snapshot);
-  scope.after(turn(), [this, order = advisory_order(id, snapshot, absent, context_.settings)] {
+  const Duration wait = turn() - (lasted >= patience() ? first_turn : Duration());
+  scope.after(wait, [this, order = advisory_order(id, snapshot, absent, context_.settings)] {
     const auto worth = [](const center::StudyOrder& each) { return std::pair(-each.absent_size(), each.snapshot()); };
     waiting_.insert(std::ranges::upper_bound(waiting_, worth(order), std::greater{}, worth), order);
     waiting_.resize(std::min(waiting_.size(), 2 * most_at_once));

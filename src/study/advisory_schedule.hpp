@@ -37,6 +37,7 @@ class AdvisorySchedule {
   struct Lack {
     SnapshotId snapshot{};
     std::vector<std::uint32_t> absent;
+    Duration lasted{};  ///< A silence that has been awaited needs no further wait for the first turn.
   };
 
   /// Of an undecided snapshot.
@@ -57,7 +58,7 @@ class AdvisorySchedule {
   void follow(const peer::Incomplete& refusal);
   void plan_without_the_early(const Lack& lack);
   void plan_soon(Lack lack);
-  void plan(SnapshotId snapshot, std::vector<std::uint32_t> absent, Occasion occasion);
+  void plan(Lack lack, Occasion occasion);
   void proceed();
   void start_next();
 

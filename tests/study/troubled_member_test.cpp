@@ -165,6 +165,16 @@ TEST(LateFeed, GetsAnEstimateAndThenItsSolution) {
   federation.audit(2);
 }
 
+TEST(LateFeed, IsAwaitedOnlyOnce) {
+  StudiedFederation federation;
+  federation.submit(2, first);
+  federation.submit(2, second);
+  const Duration began = federation.world().elapsed();
+  ASSERT_TRUE(federation.world().run_until([&] { return federation.counted("study_conducted") > 0; }, 10s));
+  EXPECT_GT(federation.world().elapsed() - began, 2500ms);
+  EXPECT_LT(federation.world().elapsed() - began, 3200ms);
+}
+
 TEST(LateFeed, CostsNoEstimateIfItIsOnlyALittleSlower) {
   StudiedFederation federation;
   for (const CenterId center : {first, second, third}) {
