@@ -10,10 +10,10 @@ using namespace std::chrono_literals;
 class Stall : public ::testing::Test {
  protected:
   /// Looks every tenth of a second, while nothing more is acknowledged.
-  Duration begins_after() {
+  Duration begins_after(bool may_hurry = false, int crowd = 1) {
     const Instant began_at = now;
     state.unacknowledged_for = 0ms;
-    while (!watch.begins(now, state, 1) && now - began_at < 10s) {
+    while (!watch.begins(now, state, crowd, may_hurry) && now - began_at < 10s) {
       now += 100ms;
       ++state.resent_segments;
     }
@@ -43,6 +43,19 @@ TEST_F(Stall, NeverBeginsOnASlowLink) {
 TEST_F(Stall, BeginsLaterOnALinkThatHasLatelyLostPackets) {
   ++state.resent_segments;
   EXPECT_EQ(begins_after(), 1500ms);
+}
+
+TEST_F(Stall, BeginsInAHurryOnceAnAcknowledgementIsLate) {
+  EXPECT_EQ(begins_after(true), 200ms);
+}
+
+TEST_F(Stall, IsNeverHurriedOnALossyLink) {
+  ++state.resent_segments;
+  EXPECT_EQ(begins_after(true), 1500ms);
+}
+
+TEST_F(Stall, IsNeverHurriedInACrowd) {
+  EXPECT_EQ(begins_after(true, 2), 1500ms);
 }
 
 }  // namespace

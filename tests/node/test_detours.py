@@ -96,3 +96,31 @@ def test_a_paused_peer_gets_no_detour(program, tmp_path):
             os.kill(paused.pid, signal.SIGCONT)
         federation.must_publish(3)
         assert not any(counted(each, "detour_taken") for each in federation.replicas)
+
+
+@in_namespaces
+def test_a_detour_leaves_a_paused_carrier_but_not_for_a_paused_peer(program, tmp_path):
+    """A silent connection is closed after 15 s or more. A detour that comes first is logged first."""
+    study = synth(program, tmp_path, SIZES)
+    with WideArea(program, study, tmp_path, "--deadline", 60, "--replicas", 1).running() as federation:
+        dialler, listener, *_ = federation.replicas
+        federation.must_publish(1)
+        federation.part([dialler], [listener])
+        federation.must_publish(2)
+
+        def carriers():
+            return re.findall(r"event=detour peer=area-2/0 through=(\S+)/0", federation.log(dialler))
+
+        before = carriers()
+        listener.pause()
+        time.sleep(2)
+        listener.resume()
+        federation.must_publish(3)
+        assert carriers() == before
+
+        (carrier,) = federation.centers[before[-1]]
+        carrier.pause()
+        assert within(30, lambda: carriers()[-1] != carrier.center)
+        assert f"event=disconnected peer={carrier.center}/0" not in federation.log(dialler)
+        carrier.resume()
+        federation.must_publish(4)

@@ -30,8 +30,9 @@ bool is_cut_either_way(const simulation::World& world, ReplicaId one, ReplicaId 
   return world.is_cut(one, other) || world.is_cut(other, one);
 }
 
-bool is_cut_on_the_way(const simulation::World& world, ReplicaId one, ReplicaId other, const auto& carrier) {
-  return carrier ? is_cut_either_way(world, one, carrier->id) || is_cut_either_way(world, carrier->id, other)
+bool is_held_on_the_way(simulation::World& world, ReplicaId one, ReplicaId other, const auto& carrier) {
+  return carrier ? is_cut_either_way(world, one, carrier->id) || is_cut_either_way(world, carrier->id, other) ||
+                       world.machine(carrier->id).paused()
                  : is_cut_either_way(world, one, other);
 }
 
@@ -93,10 +94,8 @@ class Connections::Stream : public std::enable_shared_from_this<Stream> {
   }
 
   void arrive() {
-    const bool is_held_by_carrier = carrier_ && world_.machine(carrier_->id).paused();
-    if (const bool is_cut = is_cut_on_the_way(world_, from_, to_, carrier_);
-        !receiver_.expired() && (is_cut || is_held_by_carrier)) {
-      if (is_cut && stalled_ && world_.elapsed() - frames_.front().first >= stalled_after) {
+    if (!receiver_.expired() && is_held_on_the_way(world_, from_, to_, carrier_)) {
+      if (stalled_ && world_.elapsed() - frames_.front().first >= stalled_after) {
         stalled_();
       }
       arrive_after(retransmission);
@@ -266,7 +265,7 @@ void Connections::try_to_connect(ReplicaId peer) {
 }
 
 bool Connections::is_stalled(ReplicaId peer) const {
-  return is_cut_on_the_way(world_, self_, peer, channels_.at(peer).carrier);
+  return is_held_on_the_way(world_, self_, peer, channels_.at(peer).carrier);
 }
 
 void Connections::go_round(ReplicaId peer) {

@@ -80,6 +80,28 @@ void Detours::report_stall(ReplicaId peer) {
   }
 }
 
+void Detours::doubt_route(CenterId center) {
+  if (crowd_ > 1) {
+    return;
+  }
+  sound(center);
+  wire::Notice notice;
+  notice.add_doubted_routes(raw(center));
+  for (auto& [peer, channel] : channels_) {
+    if (peer.center == config_.self.center) {
+      channel.notify(notice);
+    }
+  }
+}
+
+void Detours::sound(CenterId center) {
+  for (auto& [peer, channel] : channels_) {
+    if (peer.center == center && !channel.is_stalled()) {
+      channel.sound();
+    }
+  }
+}
+
 void Detours::pass_on_stall(ReplicaId from, ReplicaId to) {
   if (connected_since_.contains(to)) {
     wire::Notice notice;
@@ -88,10 +110,11 @@ void Detours::pass_on_stall(ReplicaId from, ReplicaId to) {
   }
 }
 
-void Detours::note_taken(ReplicaId peer) {
+PeerChannel& Detours::note_taken(ReplicaId peer) {
   metrics_.count("detour_taken");
   spdlog::warn("event=detour peer={} through={}", config_.federation.name_of(peer),
                config_.federation.name_of(carriers_.at(peer)));
+  return channels_.at(carriers_.at(peer));
 }
 
 void Detours::connect(ReplicaId peer, std::shared_ptr<Connection> connection, Done done) {
@@ -111,6 +134,9 @@ void Detours::connect(ReplicaId peer, std::shared_ptr<Connection> connection, Do
 }
 
 void Detours::receive(ReplicaId from, const wire::Notice& notice) {
+  if (from.center == config_.self.center) {
+    std::ranges::for_each(notice.doubted_routes(), [this](std::uint32_t center) { sound(CenterId{center}); });
+  }
   if (!connected_since_.contains(from)) {
     return;
   }

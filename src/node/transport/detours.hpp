@@ -32,10 +32,12 @@ class Detours {
 
   /// Connects the socket to the peer. One attempt at a time for each peer, which closing the socket may cut short.
   void connect(ReplicaId peer, std::shared_ptr<Connection> connection, Done done);
-  /// Its handshake has succeeded.
-  void note_taken(ReplicaId peer);
+  /// Its handshake has succeeded. Gives the channel to its carrier.
+  PeerChannel& note_taken(ReplicaId peer);
   /// Tells the end that dials, through others, that its connection is stalled.
   void report_stall(ReplicaId peer);
+  /// One connection with that center has stalled. The idle ones would show a cut only when their turn came, one by one.
+  void doubt_route(CenterId center);
   void connection_changed(ReplicaId peer, bool connected);
   void receive(ReplicaId from, const wire::Notice& notice);
   /// Whether the bytes that wait there are a ticket, and no handshake.
@@ -60,6 +62,7 @@ class Detours {
 
   /// A few of neither center, whose connections are sound.
   std::vector<ReplicaId> draw_thirds(ReplicaId peer);
+  void sound(CenterId center);
   void pass_on_stall(ReplicaId from, ReplicaId to);
   void offer(ReplicaId from, ReplicaId to);
   void follow(ReplicaId peer, ReplicaId through, const std::string& ticket);

@@ -49,7 +49,10 @@ Dialer::Dialer(asio::io_context& loop, Authentication& authentication, Admission
       timer_(loop),
       lookup_(loop, address()) {
   if (way_ == Way::direct && peer_.center != own_center_) {
-    channel_.when_stalled([this] { only_knocks_ ? detours_.report_stall(peer_) : wake_detour(); });
+    channel_.when_stalled([this] {
+      only_knocks_ ? detours_.report_stall(peer_) : wake_detour();
+      detours_.doubt_route(peer_.center);
+    });
   }
   dial_after(asks_for_welcome() ? first_knock : Duration());
 }
@@ -135,7 +138,7 @@ void Dialer::go_round_unless_answered() {
   });
 }
 
-// It asks again before its handshake, so a connection that has moved on meanwhile is left alone.
+// It asks again before and after its handshake, so a connection that has moved on meanwhile is left alone.
 void Dialer::wake_detour() {
   if (!detour_) {
     const auto need = [this] {
@@ -208,7 +211,8 @@ void Dialer::greet(const std::shared_ptr<Connection>& connection) {
   } else if (std::get<ReplicaId>(found) != peer_) {
     refuse(*connection, "its address answers with another's certificate");
   } else {
-    const wire::Frame call = authentication_.greet(peer_, *connection, service_, only_knocks_);
+    const bool is_needless = way_ == Way::detour && need_() == Need::none;
+    const wire::Frame call = authentication_.greet(peer_, *connection, service_, only_knocks_ || is_needless);
     connection->write(call, [this, connection, knocked = call.greeting().knocks()](bool) {
       connection->read([this, connection, knocked](const auto& frame) {
         frame ? take_reply(connection, frame->greeting(), knocked) : give_up(*connection);
@@ -237,10 +241,9 @@ void Dialer::take_reply(const std::shared_ptr<Connection>& connection, const wir
     }
     timer_.cancel();
     sleeps_ = way_ == Way::detour;  // That may stall too.
-    if (sleeps_) {
-      detours_.note_taken(peer_);
-    }
-    channel_.open(connection, [this] { way_ == Way::detour ? wake() : dial_after(redial_gap / 10); });
+    channel_.open(
+        connection, [this] { way_ == Way::detour ? wake() : dial_after(redial_gap / 10); },
+        way_ == Way::detour ? &detours_.note_taken(peer_) : nullptr);
   }
 }
 

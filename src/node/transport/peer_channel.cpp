@@ -16,6 +16,11 @@ constexpr Duration far_round_trip = std::chrono::milliseconds(5);
 /// What one peer may have read before the others and the timers have their turn.
 constexpr std::size_t bytes_per_turn = piece_bytes;
 constexpr std::size_t least_frame_weight = 256;
+/// An early alarm may be false. It then costs a handshake, so it is not raised again for so long.
+constexpr Duration unhurried_after_a_stall = std::chrono::seconds(30);
+/// These two are for each crowd, squared.
+constexpr Duration carriers_sounded_every = std::chrono::milliseconds(100);
+constexpr Duration longest_silence_of_a_carrier = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -25,7 +30,7 @@ PeerChannel::~PeerChannel() {
   }
 }
 
-void PeerChannel::open(std::shared_ptr<Connection> connection, Task ended) {
+void PeerChannel::open(std::shared_ptr<Connection> connection, Task ended, PeerChannel* carrier) {
   // The protocol would find the loss too, but only after a probe and its reply.
   const bool may_have_swallowed = tcp_state().unacknowledged_for.has_value();
   close();
@@ -33,7 +38,8 @@ void PeerChannel::open(std::shared_ptr<Connection> connection, Task ended) {
   if (may_have_swallowed) {
     outbox_.repeat_kept();
   }
-  session_ = std::make_shared<Session>(Session{.connection = std::move(connection), .ended = std::move(ended)});
+  session_ = std::make_shared<Session>(
+      Session{.connection = std::move(connection), .ended = std::move(ended), .carrier = carrier});
   session_->far = tcp_state().least_round_trip >= far_round_trip;
   session_->connection->set_keepalive(std::chrono::seconds(crowd_));
   plan_ping();
@@ -117,8 +123,20 @@ void PeerChannel::plan_ping() {
 void PeerChannel::ping() {
   session_->pinged_at = std::chrono::steady_clock::now();
   plan_ping();
+  transmit_ping();
+}
+
+void PeerChannel::sound() {
+  if (session_ && !session_->writing) {
+    session_->sounded_at = std::chrono::steady_clock::now();
+    session_->unanswered_since = session_->unanswered_since.value_or(session_->sounded_at);
+    transmit_ping();
+  }
+}
+
+void PeerChannel::transmit_ping() {
   wire::Frame frame;
-  frame.set_ping_us((session_->pinged_at - session_->began_at) / microseconds(1));
+  frame.set_ping_us((std::chrono::steady_clock::now() - session_->began_at) / microseconds(1));
   transmit(frame);
 }
 
@@ -133,7 +151,8 @@ void PeerChannel::echo(Duration ping) {
 }
 
 void PeerChannel::take_echo(Duration echo) {
-  if (session_->connection->has_more()) {
+  // The echo of a sounding may have waited in this replica's own queue.
+  if (session_->connection->has_more() || session_->sounded_at > session_->pinged_at) {
     return;
   }
   const Instant now = std::chrono::steady_clock::now();
@@ -151,7 +170,37 @@ void PeerChannel::spare_stalled_peer() {
   may_be_sending_ = may_be_sending_ && session_ && !session_->connection->spare_stalled_peer();
 }
 
+bool PeerChannel::is_stalled() const {
+  return session_ && (session_->stall.lasts(tcp_state()) || (session_->carrier && session_->carrier->is_silent()));
+}
+
+bool PeerChannel::is_silent() const {
+  if (!session_ || !session_->unanswered_since) {
+    return false;
+  }
+  const TcpState state = tcp_state();
+  return std::min<Duration>(std::chrono::steady_clock::now() - *session_->unanswered_since, state.since_arrival) >
+         crowd_ * crowd_ * (longest_silence_of_a_carrier + 3 * state.least_round_trip);
+}
+
+// A paused carrier's machine acknowledges all that its tunnels are sent. And silence in a tunnel may be the peer's.
+void PeerChannel::watch_carrier() {
+  PeerChannel& carrier = *session_->carrier;
+  const Duration gap = crowd_ * crowd_ * carriers_sounded_every;
+  if (carrier.session_ && std::chrono::steady_clock::now() - carrier.session_->sounded_at >= gap &&
+      carrier.tcp_state().since_arrival >= gap) {
+    carrier.sound();
+  }
+  if (const bool is_silent = carrier.is_silent();
+      !std::exchange(session_->has_silent_carrier, is_silent) && is_silent) {
+    stalled_();
+  }
+}
+
 void PeerChannel::look_for_stall() {
+  if (session_ && session_->carrier != nullptr) {
+    watch_carrier();
+  }
   if (!stalled_ || !session_ || !session_->may_be_owed) {
     return;
   }
@@ -160,7 +209,10 @@ void PeerChannel::look_for_stall() {
   if (!session_->may_be_owed) {
     outbox_.keep_from_now();
   }
-  if (session_->stall.begins(std::chrono::steady_clock::now(), state, crowd_)) {
+  const Instant now = std::chrono::steady_clock::now();
+  if (session_->stall.begins(now, state, crowd_, now >= unhurried_until_)) {
+    unhurried_until_ = now + unhurried_after_a_stall;
+    sound();
     stalled_();
   }
 }
@@ -171,9 +223,7 @@ void PeerChannel::presume_stall() {
     return;
   }
   session_->stall.presume(tcp_state());
-  if (!session_->writing) {
-    ping();
-  }
+  sound();
   stalled_();
 }
 
@@ -224,6 +274,7 @@ void PeerChannel::take_frames(const std::shared_ptr<Session>& session, std::opti
 
 bool PeerChannel::take_frame(const std::shared_ptr<Session>& session, std::optional<wire::Frame> frame) {
   const bool current = frame && session == session_;
+  session->unanswered_since.reset();
   if (current && frame->ping_us() != 0) {
     echo(microseconds(frame->ping_us()));
   } else if (current && frame->echo_us() != 0) {

@@ -37,14 +37,15 @@ class PeerChannel {
   PeerChannel& operator=(const PeerChannel&) = delete;
   ~PeerChannel();
 
-  /// Replaces any earlier connection. `ended` is called once this one has ended.
-  void open(std::shared_ptr<Connection> connection, Task ended);
+  /// Replaces any earlier connection. `ended` is called once this one has ended. A detour is opened with the channel
+  /// to its `carrier`.
+  void open(std::shared_ptr<Connection> connection, Task ended, PeerChannel* carrier = nullptr);
   void close();
   /// Called once, when the open connection closes.
   void when_closed(Task closed) { closed_ = std::move(closed); }
-  /// Called whenever a stall begins. See StallWatch.
+  /// Called whenever a stall begins. See StallWatch. A detour also stalls while its carrier's program is silent.
   void when_stalled(Task stalled) { stalled_ = std::move(stalled); }
-  [[nodiscard]] bool is_stalled() const { return session_ && session_->stall.lasts(tcp_state()); }
+  [[nodiscard]] bool is_stalled() const;
   void look_for_stall();
   /// The peer is said to have seen one, which this end cannot while it sends nothing.
   void presume_stall();
@@ -72,6 +73,8 @@ class PeerChannel {
 
   [[nodiscard]] bool ping_due() const;
   void ping();
+  /// A ping that only asks for a sign of life, and so need not wait until this replica's link is idle.
+  void sound();
   /// False if all that it has written is known to have arrived.
   [[nodiscard]] bool may_be_sending() const { return may_be_sending_; }
 
@@ -84,12 +87,16 @@ class PeerChannel {
   struct Session {
     std::shared_ptr<Connection> connection;
     Task ended;
+    PeerChannel* carrier = nullptr;
+    bool has_silent_carrier = false;
     Inbox inbox;
     Route route;
     StallWatch stall;
     std::optional<wire::Notice> notice;
     Instant began_at = std::chrono::steady_clock::now();
     Instant pinged_at = began_at;
+    Instant sounded_at;
+    std::optional<Instant> unanswered_since;  ///< It has been sounded, and no frame has come.
     bool far = false;
     bool writing = false;
     bool may_be_owed = false;  ///< An acknowledgement.
@@ -106,11 +113,15 @@ class PeerChannel {
   void transmit(const wire::Frame& frame);
   void drop_stale();
   void plan_ping();
+  void transmit_ping();
+  void watch_carrier();
+  [[nodiscard]] bool is_silent() const;
 
   int crowd_;
   int ticks_ = 0;
   bool may_be_sending_ = false;
   Instant next_ping_at_;
+  Instant unhurried_until_;
   Task closed_;
   Task stalled_;
   Events events_;

@@ -18,8 +18,10 @@ class Pinger {
 
  private:
   void tick();
+  void ping_in_turn();
 
   int crowd_;
+  int looks_ = 0;
   boost::asio::steady_timer timer_;
   std::vector<PeerChannel*> channels_;  ///< In the order of their turns.
 };

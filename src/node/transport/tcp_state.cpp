@@ -48,8 +48,9 @@ std::int64_t TcpState::overflow_since(const TcpState& before) const {
 
 // A lone packet that is lost is sent again after 200 ms and a round trip or two. A crowd fills narrow links, which then
 // lose it again, and each detour would add a handshake to them. So may a link that has lately got over a loss.
-bool StallWatch::begins(Instant now, const TcpState& state, int crowd) {
+bool StallWatch::begins(Instant now, const TcpState& state, int crowd, bool may_hurry) {
   constexpr std::chrono::milliseconds beyond_round_trips(250);
+  constexpr std::chrono::milliseconds delayed_acknowledgement(60);
   constexpr std::chrono::seconds loss_remembered(30);
   constexpr int times_longer_after_a_loss = 4;
   if (!is_owed_still(state)) {
@@ -60,8 +61,9 @@ bool StallWatch::begins(Instant now, const TcpState& state, int crowd) {
                                      : std::nullopt;
   }
   const int times = crowd * crowd * (now < lossy_until_ ? times_longer_after_a_loss : 1);
-  return debt_ && now - debt_->since > times * (beyond_round_trips + 3 * state.least_round_trip) &&
-         !std::exchange(debt_->is_overdue, true);
+  const Duration limit = may_hurry && times == 1 ? delayed_acknowledgement + 3 * state.least_round_trip / 2
+                                                 : times * (beyond_round_trips + 3 * state.least_round_trip);
+  return debt_ && now - debt_->since > limit && !std::exchange(debt_->is_overdue, true);
 }
 
 bool StallWatch::is_owed_still(const TcpState& state) const {

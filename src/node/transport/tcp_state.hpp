@@ -34,8 +34,9 @@ struct TcpState {
 /// acknowledged nothing at all for longer than a lost packet explains.
 class StallWatch {
  public:
-  /// To be called often while bytes are under way. True once for each stall.
-  bool begins(Instant now, const TcpState& state, int crowd);
+  /// To be called often while bytes are under way. True once for each stall. A caller that `may_hurry` is told as soon
+  /// as an acknowledgement is late, and must send something more: its answer ends a stall that was only a lost packet.
+  bool begins(Instant now, const TcpState& state, int crowd, bool may_hurry = false);
   /// The peer has seen one. It lasts until something is acknowledged.
   void presume(const TcpState& state) { debt_ = {.delivered_bytes = state.delivered_bytes, .is_overdue = true}; }
   [[nodiscard]] bool lasts(const TcpState& state) const { return is_owed_still(state) && debt_->is_overdue; }
