@@ -41,7 +41,7 @@ def _options() -> argparse.Namespace:
     run.add_argument("--silence", type=float, default=30, help="the longest silence beside a lost disk, in seconds")
     run.add_argument("--seconds", type=float, help="by default, until each fault has struck once")
     run.add_argument("--faults", nargs="+", choices=schedule.EPISODES, default=schedule.NAMES, metavar="NAME")
-    only_if_named = schedule.MISHAPS + schedule.DATABASE_MISHAPS
+    only_if_named = schedule.MISHAPS + schedule.DATABASE_MISHAPS + schedule.TROUBLES
     run.epilog = f"Faults: {', '.join(schedule.NAMES)}. Only if named: {', '.join(only_if_named)}."
     record = commands.add_parser("record", help="load a new federation that already runs, anywhere")
     record.add_argument("federation", type=_path, help="the folder that `split` wrote, with every center")

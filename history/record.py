@@ -121,6 +121,8 @@ class Fault:
     new_tokens: list[str] = field(default_factory=list)
     orphans_ties: bool = False
     """A center leaves, and for a while the clients still name models with ties to it."""
+    owes_estimates: list[tuple[str, int]] = field(default_factory=list)
+    """Snapshots, each with the one center whose feed was in trouble, while nothing else was."""
     restarts: list[tuple[str, float]] = field(default_factory=list)
     """Replicas, with when they were healthy again."""
     aimed_s: list[float] = field(default_factory=list)

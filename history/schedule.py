@@ -15,6 +15,7 @@ from history.lost_disks import LostDisks
 from history.machines import Machine
 from history.mishaps import Mishaps
 from history.record import Recorder, clock, now_s
+from history.troubles import Troubles
 from history.workload import Workload
 
 EPISODES: dict[str, type[Episode]] = {
@@ -23,8 +24,10 @@ EPISODES: dict[str, type[Episode]] = {
 NAMES = list(EPISODES)
 MISHAPS = [name for name in vars(Mishaps) if not name.startswith("_")]
 DATABASE_MISHAPS = [name for name in vars(DatabaseMishaps) if not name.startswith("_")]
-"""Both kinds strike only when they are named."""
+TROUBLES = [name for name in vars(Troubles) if not name.startswith("_")]
+"""These three kinds strike only when they are named."""
 EPISODES |= dict.fromkeys(MISHAPS, Mishaps) | dict.fromkeys(DATABASE_MISHAPS, DatabaseMishaps)
+EPISODES |= dict.fromkeys(TROUBLES, Troubles)
 
 
 def _shuffled(names: list[str], draw: random.Random, seconds: float | None) -> Iterator[str]:

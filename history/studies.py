@@ -107,10 +107,26 @@ def cycles_without_a_center(record: Record) -> set[tuple[str, int]]:
     }
 
 
+def cycles_with_a_troubled_feed(record: Record) -> set[tuple[str, int]]:
+    """Each other center that submitted such a snapshot, unless it was published or others were suspected."""
+    outcomes = {call.snapshot: call for call in record.answered("event")}
+    submitted = grouped(record.answered("submit"), lambda call: call.snapshot)
+    return {
+        (call.center, snapshot)
+        for fault in record.faults
+        for center, snapshot in fault.owes_estimates
+        if snapshot in outcomes and not shows_published(outcomes[snapshot])
+        if outcomes[snapshot].answer["missing_areas"] or outcomes[snapshot].answer["suspect_areas"] == [center]
+        for call in submitted.get(snapshot, [])
+        if call.center != center
+    }
+
+
 def check_advised(record: Record) -> Iterator[Violation]:
     asked = {call.center for call in record.answered("advise")}
     done = [call for call in record.answered("study") if call.answer["advisory"] and call.answer["state"] == "done"]
-    for center, snapshot in cycles_without_a_center(record) - {(call.center, call.answer["snapshot"]) for call in done}:
+    owed = cycles_without_a_center(record) | cycles_with_a_troubled_feed(record)
+    for center, snapshot in owed - {(call.center, call.answer["snapshot"]) for call in done}:
         if center in asked:
             yield Violation("advised", record.calls[-1].end_s, f"{center} got no advisory study of snapshot {snapshot}")
 

@@ -6,11 +6,13 @@ import random
 import threading
 import tomllib
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import Future
 from contextlib import closing, contextmanager
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
 from pathlib import Path
+from queue import SimpleQueue
 
 from history.client import Node
 from history.crowd import PATIENCE_S, Crowd, Tasks, await_health
@@ -92,6 +94,7 @@ class Workload:
         self._confirmed: list[Submission] = []
         self._submitting = threading.Condition()
         self._latency_s = 0.0
+        self._troubles: SimpleQueue[tuple[str, str, Future[int]]] = SimpleQueue()
         self._stopping = threading.Event()
         self._tasks = Tasks()
 
@@ -138,6 +141,13 @@ class Workload:
             self._submitting.wait(3 * self.deadline_s)
         return self._latency_s
 
+    def trouble(self, center: str, steps: Sequence[str]) -> list[int]:
+        """That center takes those steps in the next cycles, each longer than the deadline. Gives their IDs."""
+        snapshots = [Future[int]() for _ in steps]
+        for step, snapshot in zip(steps, snapshots, strict=True):
+            self._troubles.put((center, step, snapshot))
+        return [snapshot.result(PATIENCE_S) for snapshot in snapshots]
+
     def _await_outcomes(self) -> None:
         """Of those whose clients gave up during a long fault. The record would otherwise end before they are due."""
         for each in {each.snapshot: each for each in self._confirmed}.values():
@@ -148,6 +158,11 @@ class Workload:
     def _drive(self) -> None:
         steps = self._pace.steps
         while not self._stopping.is_set():
+            while not self._troubles.empty():
+                (center, step, snapshot), next_s = self._troubles.get(), now_s() + self.deadline_s + DECISION_S
+                self._step(step, center)
+                self._stopping.wait(next_s - now_s())
+                snapshot.set_result(self.readers.last_id)
             next_s = now_s() + self._pace.period_s
             self._step(self._random.choices(list(steps), list(steps.values()))[0])
             self._stopping.wait(next_s - now_s())
@@ -160,10 +175,10 @@ class Workload:
                 rival = replace(random.choice(current), draft=2, first=random.randrange(15))
                 self._submit(rival, rival.content(), patience_s=0)
 
-    def _step(self, kind: str) -> None:
+    def _step(self, kind: str, center: str | None = None) -> None:
         """Draws the same numbers whatever the answers were, so that a seed gives the same steps."""
         draw, members = random.Random(self._random.random()), self._layouts[-1]
-        chosen = draw.choice(members)
+        chosen = next((each for each in members if each.center == center), draw.choice(members))
         first_id = self.readers.last_id + 1
         snapshots = list(range(first_id, first_id + {"burst": 4, "straggler": 2}.get(kind, 1)))
         self.readers.last_id = snapshots[-1]
@@ -191,6 +206,7 @@ class Workload:
         one = Submission(member, snapshot, 0, query, draw.randrange(15), step)
         return {
             "withheld": [],
+            "an ID ahead": [replace(one, snapshot=snapshot + 1)],
             "rivals": [one, replace(one, draft=1, first=one.first + 1)],
             "mistyped ID": [replace(one, snapshot=snapshot + MISTYPED_BY), replace(one, step="plain")],
         }.get(step, [one])

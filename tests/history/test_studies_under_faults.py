@@ -9,20 +9,35 @@ import pytest
 from forgeries import Doctored
 
 from history.record import Record
-from history.studies import check_studies, cycles_without_a_center
+from history.schedule import TROUBLES
+from history.studies import check_studies, cycles_with_a_troubled_feed, cycles_without_a_center
 
 ROOT = Path(__file__).resolve().parents[2]
 
 
-@pytest.fixture(scope="module")
-def record(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("studies") / "run"
+def run(folder, *names):
     program = os.environ.get("TIELINE", ROOT / "build/bin/tieline")
     command = [sys.executable, "-m", "history", "run", folder, "--tieline", program, "--period", "0.5", "--studies"]
-    faults = ["--faults", "kill_minority", "kill_center"]
+    faults = ["--faults", *names]
     result = subprocess.run(command + faults, cwd=ROOT, capture_output=True, text=True, timeout=900)
     assert result.returncode == 0, result.stdout + result.stderr
     return folder / "record"
+
+
+@pytest.fixture(scope="module")
+def record(tmp_path_factory):
+    return run(tmp_path_factory.mktemp("studies") / "run", "kill_minority", "kill_center")
+
+
+def test_every_cycle_of_a_members_trouble_has_an_estimate(tmp_path):
+    doctored = Doctored(run(tmp_path / "run", *TROUBLES))
+    owed = cycles_with_a_troubled_feed(doctored)
+    for fault in doctored.faults:
+        assert {snapshot for _, snapshot in fault.owes_estimates} & {snapshot for _, snapshot in owed}, fault.name
+    for call in doctored.answered("study"):
+        if (call.center, call.answer["snapshot"]) == min(owed):
+            call.answer["state"] = "failed"
+    assert {violation.rule for violation in check_studies(doctored)} == {"advised"}
 
 
 def test_the_run_had_both_kinds_of_study(record):
