@@ -9,7 +9,7 @@ from journal.index import JOURNAL, KINDS, index
 
 ROOT = Path(__file__).parents[2]
 MANUAL = [ROOT / "README.md", *sorted(ROOT.glob("docs/**/*.md"))]
-OTHER_FOLDERS = "bench", "experiments", "history", "journal", "proto", "tests"
+OTHER_FOLDERS = "bench", "experiments", "history", "journal", "proto", "src", "tests"
 PAGES = [*MANUAL, ROOT / "CHANGELOG.md", *(page for each in OTHER_FOLDERS for page in ROOT.glob(f"{each}/**/*.md"))]
 
 
