@@ -250,6 +250,9 @@ int run_random(std::pair<int, int> seeds, const std::function<RandomStudy(int)>&
       bus.pd_mw *= options.overload;
       bus.qd_mvar *= options.overload;
     }
+    if (options.areas > 0 && options.study.empty()) {
+      cut_at_random(study.grid, options.areas, seed);
+    }
     if (options.stiff_links) {
       add_stiff_links(study.grid, seed);
     }
@@ -424,7 +427,7 @@ int main(int argc, char** argv) try {
       ->excludes("--named", "--controls", "--other-cuts", "--write");
   app.add_flag("--stiff-links", options.stiff_links, "Give each random network more links of almost no impedance")
       ->excludes("--named", "--controls");
-  app.add_option("--areas", options.areas, "Partition the case anew");
+  app.add_option("--areas", options.areas, "Partition the case, or cut each random network, anew");
   app.add_option("--snapshots", options.snapshots, "At most this many");
   app.add_option("--outages", options.outages, "At most this many");
   app.add_option("--only", options.only, "Some outages, by their IDs")->delimiter(',');
