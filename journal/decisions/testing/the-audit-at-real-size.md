@@ -125,4 +125,10 @@ It was of `23b0df18`: 1,000 narrow ranges from 963090000, 1,000 feeders from 390
 100 with 201 plants from 983090000, and 300 named models from 973090000. The seeds were chosen before the run, and are written here after it.
 
 It found one fault. In 963090802, `branch-2` was `connected` past a turn. The cure of [two like cases](../../bugs/hard-outages/link-passes-a-narrow-turn.md), made without knowing of it, cures it too.
-The ranges were not run again after that cure.
+The ranges were run again on `c495293e`, which has that cure: no fault in 225,236 cases.
+
+## Run 5, the whole audit
+
+`python3 -m bench.solver_audit RUN FOLDER` runs every sort at the size that was asked for. A sort's first seed is 1,000,000,000, plus a million for each `RUN`,
+plus 20,000 for each sort before it. **The seeds of this run are those of `RUN` 5, from 1,005,000,000.** If a find is cured, its sort takes `RUN` 6, and then 7.
+The final commit takes `RUN` 10. This was committed before any of them ran. `RUN` 90 and above are for trials.
