@@ -435,9 +435,12 @@ def test_no_link_passes_a_turn_that_only_the_angles_show(program):
     audit(program, 340248, "--feeders", "--stiff-links", "--only", "branch-10")
 
 
-@open_bug("base-case-out-beside-ties-of-no-impedance")
 def test_a_base_case_balances_beside_ties_of_no_impedance(program):
     audit(program, 965005959, "--narrow-ranges", "--stiff-links", "--outages", "0")
+
+
+def test_the_base_case_may_be_the_last_state_of_a_curve_that_begins_with_a_leap(program):
+    audit(program, 1090020516, "--narrow-ranges", "--only", "branch-3")
 
 
 def test_a_lost_tie_hides_no_residual_of_a_feeder(program):

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <functional>
+#include <map>
 #include <mutex>
 
 #include "solver_support/parallel.hpp"
@@ -85,7 +87,33 @@ void Audit::label(const std::string& label) {
   }
 }
 
-Audit survey(const Solve& run, const grid::Grid& whole, std::span<const grid::Outage> outages,
+grid::Grid with_solved_impedances(grid::Grid grid, const AreaReport& report) {
+  const double floor_pu = report.least_impedance_pu * central_base_mva / grid.base_mva;
+  if (floor_pu < 2e-7) {
+    return grid;
+  }
+  std::map<int, double> load_mva;
+  std::map<int, double> generation_mw;
+  for (const grid::Bus& bus : grid.buses) {
+    load_mva[bus.area] += bus.type == grid::BusType::isolated ? 0 : std::abs(bus.pd_mw) + std::abs(bus.qd_mvar);
+  }
+  for (const grid::Generator& unit : grid.generators) {
+    generation_mw[grid.buses[unit.bus].area] += unit.in_service ? std::abs(unit.pg_mw) : 0;
+  }
+  for (const auto& [area, load] : load_mva) {
+    require(floor_pu * std::max(load, generation_mw[area]) < 2e-6, "a floor of {:.0e} pu is too high for area {}",
+            floor_pu, area);
+  }
+  for (grid::Branch& branch : grid.branches) {
+    if (std::hypot(branch.circuit.r_pu, branch.circuit.x_pu) < report.least_impedance_pu) {
+      branch.circuit.r_pu = 0;
+      branch.circuit.x_pu = report.least_impedance_pu;
+    }
+  }
+  return grid;
+}
+
+Audit survey(const Solve& run, const grid::Grid& given, std::span<const grid::Outage> outages,
              const Conditions& conditions, const grid::Grid* with_voltages) {
   Audit total;
   std::mutex mutex;
@@ -101,14 +129,20 @@ Audit survey(const Solve& run, const grid::Grid& whole, std::span<const grid::Ou
   };
 
   total.cases = 1;
+  grid::Grid whole = given;
+  grid::Grid stored = with_voltages != nullptr ? *with_voltages : given;
   std::optional<Reported> base;
   if (run.base().refusal() == peer::REASON_NONE) {
-    record("base case", [&](Audit&) { base = check_report(run.report(), whole, conditions.physics, nullptr); });
+    record("base case", [&](Audit&) {
+      const AreaReport report = run.report();
+      whole = with_solved_impedances(given, report);
+      stored = with_solved_impedances(std::move(stored), report);
+      base = check_report(report, whole, conditions.physics, nullptr);
+    });
     if (!base) {
       return total;
     }
   }
-  const grid::Grid& stored = with_voltages != nullptr ? *with_voltages : whole;
   if (!base) {
     record("base case", [&](Audit& one) {
       one = first_without_fault(permitted_islands(whole, nullptr), [&](const Islands& islands) {

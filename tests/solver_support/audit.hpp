@@ -41,9 +41,13 @@ struct Audit {
   void label(const std::string& label);
 };
 
-/// `whole` has the snapshot's values. Judges the base case and `outages`. If `whole` has lost its stored voltages,
+/// Where no center has 2 MVA, the floor of impedance rises with the base that the solver works on: to under 2e-6 pu on
+/// 100 MVA, over the size of any center in MVA. The report's floor counts only if the manual allows it.
+grid::Grid with_solved_impedances(grid::Grid grid, const AreaReport& report);
+
+/// `given` has the snapshot's values. Judges the base case and `outages`. If `given` has lost its stored voltages,
 /// the central solver may start its base case from `with_voltages`.
-Audit survey(const Solve& run, const grid::Grid& whole, std::span<const grid::Outage> outages,
+Audit survey(const Solve& run, const grid::Grid& given, std::span<const grid::Outage> outages,
              const Conditions& conditions, const grid::Grid* with_voltages = nullptr);
 
 /// A survey that demands every solution that a central solver finds.

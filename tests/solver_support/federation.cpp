@@ -53,6 +53,7 @@ void append(AreaReport& whole, const AreaReport& part) {
   whole.unsolved_load_mw += part.unsolved_load_mw;
   whole.slack_mw += part.slack_mw;
   whole.unrated_branches += part.unrated_branches;
+  whole.least_impedance_pu = std::max(whole.least_impedance_pu, part.least_impedance_pu);
 }
 
 FindDetail finder(const std::map<AnswerId, center::Detail>& details, std::deque<std::string>& serialised) {

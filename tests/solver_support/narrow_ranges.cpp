@@ -87,7 +87,7 @@ RandomStudy narrow_range_study(int seed) {
   return study;
 }
 
-Audit try_every_limit_state(const Solve& run, const RandomStudy& study, const grid::Grid& whole) {
+Audit try_every_limit_state(const Solve& run, const RandomStudy& study, const grid::Grid& given) {
   const auto& [bare, outages, conditions] = study;
   Audit audit;
   const auto judge = [&](const std::string& name, peer::Reason reason, const std::optional<Reported>& ours,
@@ -101,6 +101,7 @@ Audit try_every_limit_state(const Solve& run, const RandomStudy& study, const gr
     }
   };
   const bool is_solved = run.base().refusal() == peer::REASON_NONE;
+  const grid::Grid whole = is_solved ? with_solved_impedances(given, run.report()) : given;
   const auto base = is_solved ? std::optional(check_report(run.report(), whole, {}, nullptr)) : std::nullopt;
   judge("base case", run.base().refusal(), base, whole, bare, base_islands(bare));
   for (const grid::Outage& outage : std::span(outages).first(base ? outages.size() : 0)) {

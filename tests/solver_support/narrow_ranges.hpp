@@ -10,8 +10,8 @@ namespace tieline::solver::testing {
 
 RandomStudy narrow_range_study(int seed);
 
-/// It is a fault if a case of that study has no ordinary result, though some limit state gives one. `whole` is the grid
+/// It is a fault if a case of that study has no ordinary result, though some limit state gives one. `given` is the grid
 /// that was solved, which may have idle buses too.
-Audit try_every_limit_state(const Solve& run, const RandomStudy& study, const grid::Grid& whole);
+Audit try_every_limit_state(const Solve& run, const RandomStudy& study, const grid::Grid& given);
 
 }  // namespace tieline::solver::testing

@@ -302,9 +302,12 @@ class Judge {
 
   /// The stored state is that of an island that gives way.
   [[nodiscard]] bool holds_last_state(const IslandOutage& each) const {
-    return each.has_stalled() ||
-           ((islands_.size() == 1 || !each.is_unchanged()) &&
-            each.island.move_pu(verdict_.last_state, each.at_waypoint) <= last_state_tolerance_pu);
+    const auto is_at = [&](const CentralState& state) {
+      return each.island.move_pu(verdict_.last_state, state) <= last_state_tolerance_pu;
+    };
+    // A curve that begins with a leap has two states at a share of 0, and the base case's is the first.
+    return each.has_stalled() || ((islands_.size() == 1 || !each.is_unchanged()) &&
+                                  (is_at(each.at_waypoint) || (verdict_.last_share == 0 && is_at(start_.state))));
   }
 
   void judge_shortfall() {

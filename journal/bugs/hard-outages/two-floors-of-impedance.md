@@ -12,5 +12,9 @@ The oracle (`line_model`) always takes 1e-7 pu, as the manual said. The two floo
 | The solver's floor at 1e-9 pu | 0 | Rounding in a link's flow would pass its buses' tolerance, and stored solutions would need a new rule |
 | The oracle's floor at 1e-6 pu | 0 | It suits only this base |
 
-**State.** The published state solves the solver's network. The manual now gives the floor. The test is still an open bug: the oracle should derive the
-floor from the network's size, and no time was left to have that change of a test checked.
+**Which is right.** The solver. The interface gives no floor, and the independent reference has none, so both sides only approximate a link of less. The manual gives the
+solver's floor, and the solved case publishes it.
+
+**Cure.** The audit takes the floor from the report, and faults one that the manual does not allow: its product with any center's size must stay under 2e-6 pu MVA.
+Working the base out anew would have repeated the solver's sum, in which half ties and DC terminals count, and failed wherever the two rounded to different decades.
+Networks with a center of 2 MVA are judged exactly as before.
