@@ -36,10 +36,17 @@ class Lockstep {
 
   Task<Stretch> run_round(int forward_sign, bool roams) {
     const double least_share = roams ? -1 : here()->at.parameter - continuation::lockstep_share;
+    const double first_share = here()->at.parameter;
+    // A curve that has come forward again past its first turn may do so after the next as well.
+    const auto last_turn = [&]() -> const CheckedPoint& {
+      return *std::find_if(passed_.rbegin(), std::prev(passed_.rend()), [&](const CheckedPoint& point) {
+        return point->sign == forward_sign && point->at.parameter > first_share;
+      });
+    };
     const auto has_strayed = [&] {
       // Among many plants, no budget would reach the end of a long way back.
       const bool is_lost = coordinator_.parties()->is_large() && here()->sign != forward_sign &&
-                           distance_between(passed_.front()->at, here()->at) > continuation::longest_switchback;
+                           distance_between(last_turn()->at, here()->at) > continuation::longest_switchback;
       return is_lost || here().any(roams ? &Answer::implausible : &Answer::has_jumped);
     };
     sign_ = forward_sign;
