@@ -286,6 +286,21 @@ std::vector<Overshoot> add_touched(const Interior& end, const PlantValues& here,
   return overshoots;
 }
 
+/// Other areas' plants can take one to a limit and back unseen. That matters if the level of the voltages rests on it:
+/// so this adds those that hold at both ends, unless some such plant keeps within half of its range.
+void add_frail_holders(const Interior& from, const Interior& to, std::vector<Node>& plants) {
+  std::vector<Node> frail;
+  for (const auto& [bus, end_coupling, load, plant] : from.packed().regulators) {
+    if (is_held(from.state(), bus) && is_held(to.state(), bus)) {
+      if (2 * std::abs(to.reactive(bus) - from.reactive(bus)) < plant.q_max - plant.q_min) {
+        return;
+      }
+      frail.push_back(bus);
+    }
+  }
+  plants.insert(plants.end(), frail.begin(), frail.end());
+}
+
 /// By regulator: how far one that is at QMAX at neither end may pass it on the way.
 std::vector<double> excesses_on_the_way(const Interior& from, const Interior& to, std::span<const Overshoot> ahead,
                                         std::span<const Overshoot> behind) {
@@ -430,6 +445,7 @@ std::optional<SwitchingPlants> plants_switching(const Interior& from, const Inte
       add_touched(from, ends[0], ends[1], {from, step_from, to.ramp() - from.ramp()}, switched, inputs[0], plants);
   const std::vector<Overshoot> behind =
       add_touched(to, ends[1], ends[0], {to, step_to, from.ramp() - to.ramp()}, switched, inputs[1], plants);
+  add_frail_holders(from, to, plants);
   std::erase_if(plants, [&](Node bus) {
     const Plant& plant = from.network().buses[bus].plant;
     return plant.q_min >= plant.q_max;
