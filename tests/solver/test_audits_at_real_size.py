@@ -5,6 +5,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from open_bugs import open_bug, promised
 from verdicts import PUBLIC_CASES
 
 KEPT = Path(__file__).with_name("cases")
@@ -16,6 +17,7 @@ MANY_PLANTS = ["--narrow-ranges", "--padded", "--pad-plants", 201, "--pad-mva", 
 def audit(program, *options, least_solved):
     command = [program.path.with_name("solve_study"), *map(str, options)]
     result = subprocess.run(command, capture_output=True, text=True, check=False)
+    promised("FAULT" not in result.stdout, result.stdout)
     assert result.returncode == 0, result.stdout + result.stderr
     assert int(re.search(r"solved by both (\d+)", result.stdout)[1]) >= least_solved
 
@@ -46,9 +48,44 @@ def test_a_way_round_that_stalls_at_a_flat_turn_is_no_collapse(program):
     audit(program, "--random", 983060029, 1, "--only", "branch-17", *MANY_PLANTS, least_solved=0)
 
 
+def test_trials_of_a_few_among_many_plants_show_no_collapse(program):
+    audit(program, "--random", 1090160061, 1, "--only", "generator-1", *MANY_PLANTS, least_solved=1)
+
+
+@open_bug("unbroken-curve-is-not-connected")
+@pytest.mark.parametrize("seed", [1090160090, 1090160145])
+def test_a_curve_is_connected_through_the_handovers_of_many_plants(program, seed):
+    audit(program, "--random", seed, 1, "--only", "generator-1", *MANY_PLANTS, least_solved=2)
+
+
+def test_no_link_rests_on_a_small_plant_that_crosses_its_range(program):
+    audit(program, "--random", 1090160179, 1, "--only", "branch-16", *MANY_PLANTS, least_solved=2)
+
+
 def test_a_margin_is_not_that_of_a_turn_on_the_way_back(program):
     options = "--only", "generator-2", "--narrow-ranges", "--padded", *WORKING_PLANTS
     audit(program, "--random", 993040074, 1, *options, least_solved=1)
+
+
+def test_a_base_case_is_solved_in_which_only_a_small_plant_holds_a_voltage(program):
+    options = "--outages", 0, "--narrow-ranges", "--padded", *WORKING_PLANTS
+    audit(program, "--random", 1090140637, 1, *options, least_solved=1)
+
+
+@pytest.mark.parametrize(
+    ("seed", "outage", "reason"),
+    [
+        (1125, "generator-3", "NONE"),
+        (1090140577, "generator-2", "NONE"),
+        (1090140642, "generator-1", "NONE"),
+        (1090140023, "generator-2", "COLLAPSE"),
+        (1090140035, "generator-1", "COLLAPSE"),
+    ],
+)
+def test_small_plants_leave_no_doubt_once_they_are_tried(program, tmp_path, seed, outage, reason):
+    options = "--only", outage, "--narrow-ranges", "--padded", *WORKING_PLANTS, "--verdicts", tmp_path / "verdicts"
+    audit(program, "--random", seed, 1, *options, least_solved=0)
+    assert f"{outage}\tREASON_{reason}\n" in (tmp_path / "verdicts").read_text()
 
 
 def test_padded_named_models(program):
@@ -76,3 +113,8 @@ def test_padded_outages_that_only_small_networks_used_to_get_right(program, case
 @pytest.mark.parametrize("case", ["case1888rte", "case2383wp", "case3120sp"])
 def test_weak_feeders_on_a_public_case(program, case):
     audit(program, PUBLIC_CASES / f"{case}.m", "--grafts", 0, 4, least_solved=40)
+
+
+def test_three_narrow_turns_in_a_row_are_no_collapse_in_a_large_network(program):
+    options = "--grafts", 1090220035, 1, "--only", "feeder-tower-2"
+    audit(program, PUBLIC_CASES / "case_ACTIVSg2000.m", *options, least_solved=2)

@@ -361,7 +361,7 @@ void Interior::advance_droops(bool at_schedule) {
 
 bool Interior::lift_limits(std::size_t rank) {
   auto next = std::make_shared<Droops>(*droops_);
-  const bool has_plant = next->lift_limits(*network_, rank);
+  const bool has_plant = next->lift_limits(*network_, measured_voltages(), rank);
   droops_ = std::move(next);
   tangent_ = {};
   is_evaluated_ = false;

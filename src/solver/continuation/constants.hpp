@@ -232,10 +232,12 @@ inline constexpr double longest_step = 2 * continuation::longest_step;
 inline constexpr int most_long_steps = 10;
 /// It takes about 15 exchanges, and over 40 in one tangled network of 500.
 inline constexpr int most_exchanges = 80;
-/// So many plants are tried as the one that holds its voltage, side by side. An island with more has them all at their
-/// limits only if it has no solution, and a plant is the likelier to be between its limits the wider they are.
+/// So many plants are tried as the one that holds its voltage, side by side. A plant is the likelier to be between its
+/// limits the wider they are.
 inline constexpr int most_trials = 36;
-inline constexpr int most_trials_in_an_area = 12;
+/// Where small plants are left, more rounds follow while the best trial lacks under this part of what the last did.
+inline constexpr int most_rounds_of_trials = 6;
+inline constexpr double nearer_lack = 0.9;
 /// So many can all reach their limits within the bracket of one nose.
 inline constexpr int few_plants = 3;
 

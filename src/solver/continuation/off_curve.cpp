@@ -115,7 +115,9 @@ class SearchOffCurve {
     // With no voltage held and a start that fails the test of the branch, every limit can make a flat turn.
     const bool is_adrift = is_flat() && !starts_upper_ && !end_.last.any(&Answer::holds_voltage) &&
                            parties.own_plants > continuation::switchback_breadth;
-    return (is_tangled_ && !is_wide_ && (is_short_ || is_flat())) || (is_collapse_ && is_unsettled_) || is_adrift;
+    const bool may_go_on = (is_collapse_ && is_unsettled_) || is_adrift;
+    return (is_tangled_ && !is_wide_ && (is_short_ || is_flat())) || (is_collapse_ && is_turn_disputed_) ||
+           (may_go_on && !lacks_any_root_);
   }
 
   [[nodiscard]] const CheckedPoint& past_handover() const { return past_handover_; }
@@ -136,8 +138,9 @@ class SearchOffCurve {
     const bool may_lose_control =
         !is_wide_ && !is_at_root() && rests_on_few_plants(is_alone(end_.last) ? last_state_ : end_.furthest());
     if (!is_solution(best) && (coordinator.has_lost_voltage_control() || may_lose_control)) {
-      const Candidate regained = co_await regain_voltage_control(coordinator, start_, outage_tolerance);
-      best = regained.is_sound() && (!best.point || is_solution(regained)) ? regained : best;
+      const Regained regained = co_await search_for_voltage_control(coordinator, start_, outage_tolerance);
+      best = regained.root.is_sound() && (!best.point || is_solution(regained.root)) ? regained.root : best;
+      lacks_any_root_ = regained.is_thorough && !best.point && !is_tangled_;
     }
     // Of a turn and the end of the headroom, the first decides. A narrow turn on the way does not count.
     co_return is_solution(best) || !end_.has_turn() ? best : narrowly_short_;
@@ -189,6 +192,12 @@ class SearchOffCurve {
     }
   }
 
+  void dispute_if(bool is_disputed) {
+    if (is_disputed) {
+      is_turn_disputed_ = true;
+    }
+  }
+
   [[nodiscard]] const CheckedPoint& last_whole() const { return is_alone(end_.last) ? last_state_ : end_.last; }
   [[nodiscard]] bool is_flat() const {
     return is_collapse_ && !end_.is_plain_elsewhere && end_.last->top_speed() < continuation::steep_tangent;
@@ -231,7 +240,7 @@ class SearchOffCurve {
       co_return CurveEnd{};
     }
     const CurveEnd checked = co_await checked_by_all(coordinator, last_state_, end_);
-    doubt_if(!checked.has_turn());
+    dispute_if(!checked.has_turn());
     co_return checked;
   }
 
@@ -308,7 +317,7 @@ class SearchOffCurve {
       coordinator.set_budget(coordinator.exchanges() + continuation::curve_exchanges / 2);
       const CurveEnd reached{.last = turn.last, .beyond = round.end.last, .is_at_limit = true};
       round = co_await follow_round_turn(coordinator, reached, outage_tolerance, 1, true);
-      doubt_if(is_under_way());
+      dispute_if(is_under_way());
     }
     if (!round.has_arrived) {
       // A way that stalls at once, or nearby once it has got further, does not tell a flat turn from a handover.
@@ -410,8 +419,12 @@ class SearchOffCurve {
   bool is_collapse_;  ///< Unless a root is found.
   bool is_tangled_;
   bool is_wide_ = false;  ///< It goes from limit to limit, wherever that leads.
-  /// A search round the turn was still near it when its budget ended, or the other areas would not follow it there.
+  /// A search round the turn was still near it when its budget ended.
   std::atomic<bool> is_unsettled_ = false;
+  /// The other areas would not follow the owner there, or the curve was still coming forward long after it.
+  std::atomic<bool> is_turn_disputed_ = false;
+  /// Some plant holds its voltage in every ordinary root, and none that might has led to one.
+  bool lacks_any_root_ = false;
   std::optional<Candidate> nearest_;
   Candidate narrowly_short_;
   CheckedPoint past_handover_;

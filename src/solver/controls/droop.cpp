@@ -50,7 +50,7 @@ Droops::Droops(const Network& network, std::span<const double> reactive) {
   }
 }
 
-bool Droops::lift_limits(const Network& network, std::size_t rank) {
+bool Droops::lift_limits(const Network& network, std::span<const double> vm, std::size_t rank) {
   const auto range_of = [&](const Droop* droop) {
     return network.buses[droop->bus].plant.q_max - network.buses[droop->bus].plant.q_min;
   };
@@ -60,10 +60,17 @@ bool Droops::lift_limits(const Network& network, std::size_t rank) {
       ranked.push_back(&droop);
     }
   }
+  if (rank <= ranks_by_range) {
+    std::ranges::stable_sort(ranked, std::greater{}, range_of);
+  } else {
+    rank -= ranks_by_range;
+    std::ranges::stable_sort(ranked, {}, [&](const Droop* droop) {
+      return std::abs(network.buses[droop->bus].plant.set_point - vm[droop->bus]);
+    });
+  }
   if (rank > ranked.size()) {
     return false;
   }
-  std::ranges::stable_sort(ranked, std::greater{}, range_of);
   Droop& droop = *ranked[rank - 1];
   droop.is_unlimited = true;
   droop.gain = first_gain(without_limits(network.buses[droop.bus].plant));

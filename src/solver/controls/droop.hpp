@@ -24,8 +24,11 @@ class Droops {
   /// Every plant starts between its limits, as near as it can to what `reactive` gives for its bus.
   Droops(const Network& network, std::span<const double> reactive);
 
-  /// From now on, the plant with the widest reactive range, at a `rank` of 1, has no limits. False if there are fewer.
-  bool lift_limits(const Network& network, std::size_t rank);
+  /// So many ranks go by the plants' reactive ranges, the widest at 1. The next begin anew with the plant whose voltage
+  /// is nearest to its setpoint.
+  static constexpr int ranks_by_range = 12;
+  /// From now on, the plant of that rank has no limits. False if there are fewer.
+  bool lift_limits(const Network& network, std::span<const double> vm, std::size_t rank);
 
   /// Takes from each bus's power what its plant makes beyond its schedule.
   void subtract_outputs(const Network& network, std::span<const double> vm, std::span<Complex> powers) const;
