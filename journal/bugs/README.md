@@ -574,6 +574,7 @@
 - [The loss of the last unit that holds a voltage](hard-outages/last-regulating-unit-lost.md)
 - [At light load, an outage that raises the voltages was called a collapse](hard-outages/light-load-outage-called-a-collapse.md)
 - [Two links passed turns that were not narrow](hard-outages/link-passes-a-narrow-turn.md)
+- [A link rested on a small plant](hard-outages/link-rests-on-a-small-plant.md)
 - [Lockstep at doubtful noses fills the cycle](hard-outages/lockstep-at-noses-fills-the-cycle.md)
 - [Lost tie hides two noses](hard-outages/lost-tie-hides-two-noses.md)
 - [A lower root was published after a unit tripped](hard-outages/lower-branch-published-after-a-unit-trips.md)
@@ -602,6 +603,7 @@
 - [A solvable outage was left undetermined among others](hard-outages/solvable-outage-left-undetermined.md)
 - [A solvable outage left undetermined by the cut](hard-outages/solvable-outage-undetermined-by-the-cut.md)
 - [In a large area, limits that switched together passed for a nose](hard-outages/switchback-in-a-large-area-is-a-collapse.md): In a large network, a switchback can still pass for a nose
+- [Three narrow turns in a row were a collapse](hard-outages/three-narrow-turns-in-a-row.md)
 - [Easy outages are undetermined beside a feeder of a few kilowatts](hard-outages/tiny-feeder-leaves-easy-outages-undetermined.md)
 - [Two floors of impedance](hard-outages/two-floors-of-impedance.md)
 - [Two noses change no sign](hard-outages/two-noses-change-no-sign.md)

@@ -106,6 +106,7 @@
 - [The longest chains](hard-outages/the-longest-chains.md): Between distant centers a snapshot waits for its longest hard outage. Why did some take 100 to 325 exchanges, where most take three?
 - [The owner decides alone](hard-outages/the-owner-decides-alone.md): Which of a hard outage's exchanges can its owner do without?
 - [The start's branch by a small matrix](hard-outages/the-starts-branch-by-a-small-matrix.md): How is an outage's start shown to be upper without six factorisations, or five Jacobians from every area?
+- [Trying the small plants](hard-outages/trying-the-small-plants.md): Among many plants with little range, how is a flat turn told from a collapse, without passing every handover?
 - [Turns by the curve's length, and what hard outages still cost](hard-outages/turns-by-the-curves-length.md): How is a turn found in a few exchanges, and what do hard outages still cost? *Partly superseded.*
 - [What a hard outage costs](hard-outages/what-a-hard-outage-costs.md): Where did its seconds and megabytes go on large networks, and what is shared now?
 - [Which searches decide](hard-outages/which-searches-decide.md): Can `src/solver/continuation` lose 1,900 lines by dropping the searches that newer ones have made needless? No: nearly each is some outage's only way to its state.

@@ -40,3 +40,6 @@ In the second the voltages move by 0.002 pu per outage, so the band of the limit
 fail the test of the limits however short they are, and in the first no state halfway is found. A cure would have to order the switches with no band, which areas cannot tell each other today.
 
 **Since.** 926002389 is connected, after [changes to the links and to linking by halving](connected-state-is-not-the-curves-end.md). Which of them did it was not traced, and 916009216 stays open.
+
+**Still open, among 201 small plants:** `generator-1` of 1090160090 and of 1090160145. Both have the right state. In the first, the links fail the test of the limits at a share of 0.6165, however short they are,
+where the oracle shows no turn. Offering the chain the root as a state past a handover changed nothing. The second loses its curve at 0.38, and was not traced.

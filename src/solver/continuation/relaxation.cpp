@@ -152,7 +152,8 @@ class PlantTrials {
     const CheckedPoint drooping = co_await step_from(coordinator_, nearest_, 0);
     const int parties = static_cast<int>(parties_.size());
     std::vector<Job<Trial>> jobs;
-    for (int trial = 0; drooping && trial < std::min(relaxation::most_trials, parties * Droops::ranks_by_range); ++trial) {
+    for (int trial = 0; drooping && trial < std::min(relaxation::most_trials, parties * Droops::ranks_by_range);
+         ++trial) {
       jobs.emplace_back([&, trial](Coordinator& each) {
         return try_plant(each, drooping, parties_[trial % parties], first_rank + trial / parties, tolerance_);
       });
