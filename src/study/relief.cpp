@@ -105,10 +105,10 @@ void Relief::add_plan(center::StudyOutcome outcome, const Solve& solve, const Do
 }
 
 void Relief::search_on(const std::shared_ptr<Search>& search, Outcome trial) {
-  using Next = std::variant<center::StudyOrder, center::ReliefPlan>;
+  using Next = std::variant<std::monostate, center::StudyOrder, center::ReliefPlan>;
   const auto step = [state = search->state, trial = std::move(trial), area = area_, order = order_, solver = solver_,
                      tangents = tangents_.get()]() -> Next {
-    if (!trial) {
+    if (!state->has_value()) {
       state->emplace(*area, order->relieve(), *tangents);
     }
     solver::PlanSearch& plans = state->value();
@@ -116,6 +116,9 @@ void Relief::search_on(const std::shared_ptr<Search>& search, Outcome trial) {
       plans.take(trial->failure() == peer::STUDY_FAILURE_NONE
                      ? std::optional(solved_area(solver, trial, order->relieve().state()))
                      : std::nullopt);
+    }
+    if (plans.prepare()) {
+      return {};  // A snapshot may have come meanwhile.
     }
     if (const std::optional<grid::Snapshot> moves = plans.next()) {
       return trial_order(*order, solver::with_moves(order->changes(), *moves, solver->model().grid));
@@ -125,6 +128,10 @@ void Relief::search_on(const std::shared_ptr<Search>& search, Outcome trial) {
     return plan;
   };
   const auto go_on = [this, search](Next next) {
+    if (std::holds_alternative<std::monostate>(next)) {
+      search_on(search, nullptr);
+      return;
+    }
     if (auto* plan = std::get_if<center::ReliefPlan>(&next)) {
       *search->outcome.mutable_relief()->mutable_plan() = std::move(*plan);
       search->done(std::move(search->outcome));

@@ -8,6 +8,7 @@
 #include "grid/model/fields.hpp"
 #include "solver/drawn_relief.hpp"
 #include "solver/relief/plan_search.hpp"
+#include "solver/relief/rehearsal.hpp"
 #include "solver_support/named_models.hpp"
 #include "solver_support/random_controls.hpp"
 
@@ -277,17 +278,22 @@ void expect_balanced_and_in_room(const grid::Snapshot& moves, const SolvedArea& 
   EXPECT_NEAR(balance_mw, 0, 1e-3 * area.grid().working_base_mva);
 }
 
+PlanSearch searched(const DrawnRelief& relief) {
+  PlanSearch search(relief.area_in(*relief.first, relief.asker), relief.order, relief.others);
+  while (const std::optional<grid::Snapshot> readings = search.next()) {
+    const auto run = relief.solve(relief.asker, *readings);
+    search.take(run ? std::optional(relief.area_in(*run, relief.asker)) : std::nullopt);
+  }
+  return search;
+}
+
 TEST_P(Reliefs, HavePlansThatDoWhatTheySay) {
   for_each_relief([this](DrawnRelief& relief, const RandomStudy& /*study*/, Dice& dice) {
     if (!make_violated(relief, dice)) {
       return;
     }
     const SolvedArea area = relief.area_in(*relief.first, relief.asker);
-    PlanSearch search(area, relief.order, relief.others);
-    while (const std::optional<grid::Snapshot> readings = search.next()) {
-      const auto run = relief.solve(relief.asker, *readings);
-      search.take(run ? std::optional(relief.area_in(*run, relief.asker)) : std::nullopt);
-    }
+    const PlanSearch search = searched(relief);
     const center::ReliefPlan plan = search.plan();
     const auto run = relief.solve(relief.asker, search.readings());
     ASSERT_TRUE(run);
@@ -315,6 +321,118 @@ TEST_P(Reliefs, HavePlansThatDoWhatTheySay) {
     counts["tried_in_vain"] += plan.trials() > 0 && search.readings().readings.empty() ? 1 : 0;
   });
   EXPECT_GT(counts["cured"], 0);
+}
+
+/// One move of each kind that a plan makes.
+std::vector<ControlMove> drawn_moves(std::span<const Control> controls, Dice& dice) {
+  std::map<Field, ControlMove> moves;
+  for (std::size_t draw = 0; draw < controls.size(); ++draw) {
+    const Control& control = controls[dice.below(controls.size())];
+    if (control.field == Field::gen_pg) {
+      moves[control.field] = {&control, 0, -std::min(control.down, 0.3 * std::abs(control.value))};
+    } else if (control.field == Field::gen_vg) {
+      moves[control.field] = {&control, 0, dice.between(-0.02, 0.02)};
+    } else if (control.field == Field::bus_bs) {
+      moves[control.field] = {&control, 0, -control.value / 2};
+    }
+  }
+  const auto all = moves | std::views::values;
+  return {all.begin(), all.end()};
+}
+
+/// Of a live bus's magnitude, or of the angle across a live line.
+double distance_between(const LinearIsland& island, const State& other) {
+  double largest = 0;
+  for (const Line& line : island.network().lines) {
+    if (const State& own = island.state(); line.live) {
+      largest = std::max({largest, std::abs(own.vm[line.from] - other.vm[line.from]),
+                          std::abs(own.vm[line.to] - other.vm[line.to]),
+                          std::abs(own.va[line.from] - own.va[line.to] - other.va[line.from] + other.va[line.to])});
+    }
+  }
+  return largest;
+}
+
+// Other areas bend and switch unseen, and plants may switch in a circle, so some are far out or not found.
+TEST(Rehearsals, ComeNearToWhatATrialGives) {
+  std::map<std::string, int> counts;
+  for (int seed = 0; seed < 240; ++seed) {
+    Dice dice(seed);
+    const std::optional<DrawnRelief> relief = DrawnRelief::drawn(random_study(seed), dice);
+    if (!relief) {
+      continue;
+    }
+    const SolvedArea area = relief->area_in(*relief->first, relief->asker);
+    const AreaIsland& own = *area.island_at(element_of(area, relief->order).bus);
+    const std::vector<Control> controls = controls_of(area);
+    const std::vector<ControlMove> moves = drawn_moves(controls, dice);
+    grid::Snapshot readings;
+    for (const auto& [control, from, to] : moves) {
+      readings.readings.push_back({control->field, control->index, control->value + to});
+    }
+    const auto run = relief->solve(relief->asker, readings);
+    if (!run || !relief->area_in(*run, relief->asker).is_solved()) {
+      continue;
+    }
+    const SolvedArea tried = relief->area_in(*run, relief->asker);
+    const State truth = tried.in_relieved_state(*tried.island(own.number)).state();
+    LinearIsland island = area.in_relieved_state(own);
+    const std::vector<const peer::Tangent*> others = tangents_in(relief->others, own.number, false);
+    island.join(others);
+    if (const double way = distance_between(island, truth); way > 2e-3) {
+      const std::optional<LinearIsland> rehearsed = rehearse(island, network_after(island, moves), others);
+      const bool is_near = rehearsed && distance_between(*rehearsed, truth) < way / 20;
+      ++counts[is_near ? "near" : "far"];
+      counts["switched"] += is_near && truth.modes != island.state().modes ? 1 : 0;
+      counts["tied"] += is_near && !others.empty() ? 1 : 0;
+    }
+  }
+  EXPECT_GT(counts["near"], 4 * counts["far"]);
+  EXPECT_GT(counts["switched"], 3);
+  EXPECT_GT(counts["tied"], 20);
+  for (const auto& [name, sum] : counts) {
+    RecordProperty(name, sum);
+  }
+}
+
+/// Rates each other branch whose flow those moves raise only a little, so that they take nearly all of its room.
+bool leave_little_room(DrawnRelief& relief, const grid::Snapshot& moves) {
+  const auto mva_of = [](const BranchReport& each) { return std::max(std::abs(each.from_mva), std::abs(each.to_mva)); };
+  const std::size_t count = relief.changes.readings.size();
+  const AreaReport before = relief.report_in(*relief.first, false);
+  const AreaReport after = relief.report_in(*relief.solve(relief.asker, moves), false);
+  grid::Numbering rows(relief.first->centers().at(relief.asker).solver->model().grid, grid::Table::branch);
+  for (auto old = before.branches.begin(); const BranchReport& branch : after.branches) {
+    const double rise = mva_of(branch) - mva_of(*old++);
+    if (const auto row = rows.find(branch.element);
+        row && *row != relief.order.position() && rise > 1e-3 * mva_of(branch) && rise < 4e-3 * mva_of(branch)) {
+      relief.changes.readings.push_back({Field::branch_rate_a, *row, mva_of(branch) + rise / 5});
+      relief.changes.readings.push_back({Field::branch_rate_c, *row, 1e6});
+    }
+  }
+  relief.pose();
+  return relief.changes.readings.size() > count;
+}
+
+// A few such flows first rise and then fall, which no local search sees.
+TEST(ReliefPlans, CureWithTheLastRoomOfAnotherLimit) {
+  int scenes = 0;
+  int cured = 0;
+  for (int seed = 0; seed < 400; ++seed) {
+    Dice dice(seed);
+    std::optional<DrawnRelief> relief = DrawnRelief::drawn(random_study(seed), dice);
+    if (!relief || relief->order.is_voltage() || !make_violated(*relief, dice)) {
+      continue;
+    }
+    if (const PlanSearch roomy = searched(*relief);
+        roomy.plan().is_cured() && leave_little_room(*relief, roomy.readings())) {
+      cured += searched(*relief).plan().is_cured() ? 1 : 0;
+      ++scenes;
+    }
+  }
+  EXPECT_GT(cured, 0.85 * scenes);
+  RecordProperty("cured", cured);
+  RecordProperty("scenes", scenes);
 }
 
 /// With a rating for the busiest other branch, which its flow in the base case just passes.

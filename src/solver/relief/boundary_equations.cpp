@@ -70,6 +70,7 @@ BoundaryEquations::BoundaryEquations(std::span<const std::uint32_t> own_ties, Ma
 BoundaryEquations::BoundaryEquations(std::vector<BoundaryPart> parts, std::vector<std::uint32_t> ties)
     : ties_(std::move(ties)),
       own_rows_(rows_of(parts.front().x_nodes)),
+      own_jacobian_(parts.front().jacobian),
       factors_(factored(parts, ties_.size())),
       transposed_(factored(transposed(parts), ties_.size())),
       by_slack_(2 * ties_.size()) {

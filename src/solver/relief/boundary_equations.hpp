@@ -23,6 +23,8 @@ class BoundaryEquations {
   /// By X-node, the ID of its tie.
   [[nodiscard]] const std::vector<std::uint32_t>& ties() const { return ties_; }
 
+  [[nodiscard]] const Matrix& own_jacobian() const { return own_jacobian_; }
+
   // These take lists over the own ties. What ends with the slack has one more entry.
 
   /// The step of the own X-nodes and the slack, for those injections.
@@ -38,6 +40,7 @@ class BoundaryEquations {
 
   std::vector<std::uint32_t> ties_;
   std::vector<int> own_rows_;
+  Matrix own_jacobian_;
   BoundaryLu factors_;
   BoundaryLu transposed_;
   std::vector<double> by_slack_;      ///< c.

@@ -42,6 +42,20 @@ inline constexpr double least_further_gain = 0.05;
 inline constexpr double most_caution = 5;
 inline constexpr double forecast_error = 0.03;
 
+/// Margins only save a trial. Where they alone keep a plan from curing, they shrink to this share.
+inline constexpr double thin_margin_share = 0.125;
+
+/// Before each trial.
+inline constexpr int most_rehearsals = 6;
+/// A rehearsal does not see other areas bend, so it cures only this share of the aim inside the limit.
+inline constexpr double rehearsal_doubt = 0.5;
+inline constexpr int most_rehearsed_steps = 40;
+/// A rehearsal has ended once a step is shorter, and no plant is further past a limit or a setpoint than the next.
+inline constexpr double rehearsed_stride = 2e-5;
+inline constexpr double least_rehearsed_breach_pu = 2e-5;
+/// Factors are renewed when a step is more than this share of the one before.
+inline constexpr double slow_contraction = 0.5;
+
 inline constexpr int most_trials = 8;
 /// Of those, the ones that gain nothing on the one before.
 inline constexpr int most_overreaches = 2;

@@ -211,15 +211,60 @@ class Effects {
     }
   }
 
+  void make(const ControlMove& move, Network& network) const {
+    const Control& control = *move.control;
+    const double by = move.to - move.from;
+    if (grid::info(control.field).table != grid::Table::gen) {
+      for (const Draw& draw : draws_of(control)) {
+        if (const std::optional<Node> bus = live_bus_of(draw)) {
+          network.buses[*bus].shunt += by * std::conj(draw.by_square) / network.base_mva;
+        }
+      }
+    } else if (const std::optional<int> index = running_unit_of(control); index && control.field == Field::gen_pg) {
+      reschedule(*index, control.value + move.to, by, network);
+    } else if (index && plant_led_by_.contains(*index)) {
+      network.buses[plant_led_by_.at(*index)].plant.set_point += by;
+    }
+  }
+
  private:
+  /// Its part in the slack goes with its schedule.
+  void reschedule(int index, double to_mw, double by_mw, Network& network) const {
+    grid::Generator generator = model_.grid->generators[index];
+    generator.pg_mw = to_mw;
+    const Unit moved =
+        unit_of(generator, model_.grid->buses[generator.bus].type, network.base_mva, model_.solver->physics());
+    Unit& unit = network.units[index];
+    unit.weight = moved.weight;
+    unit.room_down = moved.room_down;
+    unit.room_up = moved.room_up;
+    unit.scheduled += by_mw / network.base_mva;
+    network.buses[unit.bus].plant.scheduled += by_mw / network.base_mva;
+  }
+
+  [[nodiscard]] std::optional<int> running_unit_of(const Control& control) const {
+    const std::optional<int> index = model_.in_island(&Selection::generators, control.place);
+    return index && network_.units[*index].running ? index : std::nullopt;
+  }
+
+  [[nodiscard]] std::span<const Draw> draws_of(const Control& control) const {
+    return island_.is_after_outage() && control.after_schemes ? std::span(*control.after_schemes)
+                                                              : std::span(&control.draw, 1);
+  }
+
+  [[nodiscard]] std::optional<Node> live_bus_of(const Draw& draw) const {
+    const std::optional<Node> bus = model_.in_island(&Selection::buses, draw.bus);
+    return bus && network_.energised[*bus] != 0 ? bus : std::nullopt;
+  }
+
   /// A bus that holds its voltage has no equation for Q.
   [[nodiscard]] std::pair<Node, Pair> injected(Node node, Complex power) const {
     return {node, {power.real(), node < network_.bus_count() && is_held(island_.state(), node) ? 0 : power.imag()}};
   }
 
   [[nodiscard]] std::optional<Effect> of_unit(const Control& control) const {
-    const std::optional<int> index = model_.in_island(&Selection::generators, control.place);
-    if (!index || !network_.units[*index].running) {
+    const std::optional<int> index = running_unit_of(control);
+    if (!index) {
       return std::nullopt;
     }
     if (control.field == Field::gen_pg) {
@@ -234,10 +279,8 @@ class Effects {
 
   [[nodiscard]] std::optional<Effect> at_bus(const Control& control) const {
     Effect effect;
-    for (const Draw& draw : island_.is_after_outage() && control.after_schemes ? std::span(*control.after_schemes)
-                                                                               : std::span(&control.draw, 1)) {
-      if (const std::optional<Node> bus = model_.in_island(&Selection::buses, draw.bus);
-          bus && network_.energised[*bus] != 0) {
+    for (const Draw& draw : draws_of(control)) {
+      if (const std::optional<Node> bus = live_bus_of(draw)) {
         effect.side.push_back(injected(*bus, -draw.at(island_.state().vm[*bus]) / network_.base_mva));
       }
     }
@@ -294,6 +337,15 @@ std::vector<std::optional<Effect>> effects_in(const LinearIsland& island, std::s
   std::vector<std::optional<Effect>> all(controls.size());
   std::ranges::transform(controls, all.begin(), [&](const Control& control) { return effects.of(control); });
   return all;
+}
+
+Network network_after(const LinearIsland& island, std::span<const ControlMove> moves) {
+  const Effects effects(island);
+  Network network = island.network();
+  for (const ControlMove& move : moves) {
+    effects.make(move, network);
+  }
+  return network;
 }
 
 }  // namespace tieline::solver

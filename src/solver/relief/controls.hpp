@@ -56,4 +56,14 @@ struct Effect {
 /// By control. It is unset for one that is dark or lost, or sets nothing while a plant is in its limit state.
 std::vector<std::optional<Effect>> effects_in(const LinearIsland& island, std::span<const Control> controls);
 
+/// Of a unit's schedule or setpoint, or of a shunt. Both count from the control's own value, in its field's unit.
+struct ControlMove {
+  const Control* control = nullptr;
+  double from = 0;
+  double to = 0;
+};
+
+/// The island's network, whose controls stand at `from`, once they have moved.
+Network network_after(const LinearIsland& island, std::span<const ControlMove> moves);
+
 }  // namespace tieline::solver

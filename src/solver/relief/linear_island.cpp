@@ -6,14 +6,19 @@
 namespace tieline::solver {
 
 LinearIsland::LinearIsland(const AreaIsland& island, Interior solved, bool after_outage)
-    : model_(island.model),
+    : LinearIsland(island.model, std::move(solved), after_outage, {}) {
+  const std::vector<FlowLimits> limits = line_limits(*model_.grid, island.result);
+  thresholds_ = (after_outage ? emergency_thresholds : base_thresholds)(*model_.grid, network(), limits);
+}
+
+LinearIsland::LinearIsland(IslandModel model, Interior solved, bool after_outage, Thresholds thresholds)
+    : model_(std::move(model)),
       interior_(std::move(solved)),
       is_after_outage_(after_outage),
+      thresholds_(std::move(thresholds)),
       by_slack_(interior_.network().node_count()) {
   interior_.evaluate();
   interior_.refactor();
-  const std::vector<FlowLimits> limits = line_limits(*model_.grid, island.result);
-  thresholds_ = (after_outage ? emergency_thresholds : base_thresholds)(*model_.grid, network(), limits);
   interior_.add_by_slack(1, by_slack_);
   against_slack_ = interior_.response(by_slack_);
   factors().forward(by_slack_);

@@ -24,6 +24,10 @@ namespace tieline::solver {
 class LinearIsland {
  public:
   LinearIsland(const AreaIsland& island, Interior solved, bool after_outage);
+  /// The same island and limits, at another solved state.
+  [[nodiscard]] LinearIsland at(Interior solved) const {
+    return {model_, std::move(solved), is_after_outage_, thresholds_};
+  }
 
   [[nodiscard]] const IslandModel& model() const { return model_; }
   [[nodiscard]] const Network& network() const { return interior_.network(); }
@@ -34,6 +38,7 @@ class LinearIsland {
   [[nodiscard]] const Thresholds& thresholds() const { return thresholds_; }
   /// Of the live halves.
   [[nodiscard]] std::vector<std::uint32_t> tie_ids() const;
+  [[nodiscard]] std::vector<double> at_live_x_nodes(std::span<const Pair> by_node) const;
   /// As in area/jacobian.hpp.
   [[nodiscard]] Matrix jacobian() const;
 
@@ -42,6 +47,8 @@ class LinearIsland {
 
   /// Makes it the whole island's linearisation, with the other areas' parts. All that follows needs that.
   void join(std::span<const peer::Tangent* const> others);
+  /// If any half is live.
+  [[nodiscard]] const BoundaryEquations& boundary() const { return boundary_.value(); }
   /// Of every X-node of the island, for the `weights` by node.
   [[nodiscard]] peer::Multipliers boundary_multipliers(std::vector<Pair> weights) const;
   [[nodiscard]] std::vector<Pair> multipliers(std::vector<Pair> weights) const;
@@ -49,8 +56,9 @@ class LinearIsland {
   [[nodiscard]] std::vector<Pair> step(std::vector<Pair> side) const;
 
  private:
+  LinearIsland(IslandModel model, Interior solved, bool after_outage, Thresholds thresholds);
+
   [[nodiscard]] const BorderedLu& factors() const { return *interior_.tangent().factors; }
-  [[nodiscard]] std::vector<double> at_live_x_nodes(std::span<const Pair> by_node) const;
   void set_x_nodes(std::span<const double> live, double scale, std::span<Pair> by_node) const;
   /// Of the sum by the slack, while the X-nodes stand still.
   [[nodiscard]] double slope_by_slack(std::span<const Pair> weights) const;

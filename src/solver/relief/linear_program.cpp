@@ -15,20 +15,43 @@ double finite(double bound) {
 
 }  // namespace
 
-LinearProgram::LinearProgram(std::span<const double> costs) : simplex_(std::make_unique<ClpSimplex>()) {
+struct LinearProgram::Additions {
+  std::vector<double> costs, column_lows, column_highs;
+  std::vector<double> row_lows, row_highs, values;
+  std::vector<int> columns;
+  std::vector<CoinBigIndex> row_starts{0};
+
+  void move_to(ClpSimplex& simplex) {
+    if (!costs.empty()) {
+      const std::vector<CoinBigIndex> starts(costs.size() + 1);
+      simplex.addColumns(static_cast<int>(costs.size()), column_lows.data(), column_highs.data(), costs.data(),
+                         starts.data(), nullptr, nullptr);
+    }
+    if (!row_lows.empty()) {
+      simplex.addRows(static_cast<int>(row_lows.size()), row_lows.data(), row_highs.data(), row_starts.data(),
+                      columns.data(), values.data());
+    }
+    *this = {};
+  }
+};
+
+LinearProgram::LinearProgram(std::span<const double> costs)
+    : simplex_(std::make_unique<ClpSimplex>()), added_(std::make_unique<Additions>()) {
   simplex_->setLogLevel(0);
   simplex_->setMaximumIterations(most_pivots);
-  const std::vector<double> zeros(costs.size());
-  const std::vector<CoinBigIndex> starts(costs.size() + 1);
-  simplex_->addColumns(static_cast<int>(costs.size()), zeros.data(), zeros.data(), costs.data(), starts.data(), nullptr,
-                       nullptr);
+  for (const double cost : costs) {
+    add_column(cost, 0, 0);
+  }
+  added_->move_to(*simplex_);
 }
 
 LinearProgram::~LinearProgram() = default;
 
 int LinearProgram::add_column(double cost, double low, double high) {
-  simplex_->addColumn(0, nullptr, nullptr, finite(low), finite(high), cost);
-  return simplex_->numberColumns() - 1;
+  added_->costs.push_back(cost);
+  added_->column_lows.push_back(finite(low));
+  added_->column_highs.push_back(finite(high));
+  return simplex_->numberColumns() + static_cast<int>(added_->costs.size()) - 1;
 }
 
 void LinearProgram::set_bounds(int column, double low, double high) {
@@ -36,16 +59,19 @@ void LinearProgram::set_bounds(int column, double low, double high) {
 }
 
 int LinearProgram::add_row(std::span<const Entry> entries, double low, double high) {
-  std::vector<int> columns(entries.size());
-  std::vector<double> values(entries.size());
-  std::ranges::transform(entries, columns.begin(), &Entry::column);
-  std::ranges::transform(entries, values.begin(), &Entry::value);
-  simplex_->addRow(static_cast<int>(entries.size()), columns.data(), values.data(), finite(low), finite(high));
-  return simplex_->numberRows() - 1;
+  for (const auto& [column, value] : entries) {
+    added_->columns.push_back(column);
+    added_->values.push_back(value);
+  }
+  added_->row_starts.push_back(static_cast<CoinBigIndex>(added_->values.size()));
+  added_->row_lows.push_back(finite(low));
+  added_->row_highs.push_back(finite(high));
+  return simplex_->numberRows() + static_cast<int>(added_->row_lows.size()) - 1;
 }
 
 // Unlike initialSolve, this installs no signal handler.
 bool LinearProgram::solve() {
+  added_->move_to(*simplex_);
   simplex_->dual();
   return simplex_->isProvenOptimal();
 }

@@ -25,8 +25,8 @@ class LinearProgram {
 
   // Bounds may be infinite.
 
-  /// It copies the others.
   int add_column(double cost, double low, double high);
+  /// Of one that it began with.
   void set_bounds(int column, double low, double high);
   int add_row(std::span<const Entry> entries, double low, double high);
 
@@ -38,7 +38,11 @@ class LinearProgram {
   [[nodiscard]] double price(int row) const;
 
  private:
+  /// Clp copies its whole matrix for each addition, so they wait here for the next solve.
+  struct Additions;
+
   std::unique_ptr<ClpSimplex> simplex_;
+  std::unique_ptr<Additions> added_;
 };
 
 }  // namespace tieline::solver

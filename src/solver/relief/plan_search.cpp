@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "solver/relief/factors.hpp"
+#include "solver/relief/rehearsal.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -55,16 +56,17 @@ PlanSearch::PlanSearch(const SolvedArea& area, const center::ReliefOrder& order,
       others_(std::move(others)),
       has_other_stage_(area.has_other_stage()),
       losses_(area.losses()),
-      states_(states_of(area)),
-      relieved_(*states_.at(0).relieved.at(0)),
+      course_{.states = std::make_shared<States>(states_of(area))},
+      relieved_(*course_.states->at(0).relieved.at(0)),
       first_excess_(relieved_.excess()) {
-  std::ranges::transform(states_, std::back_inserter(before_), standings_of);
+  States& states = *course_.states;
+  std::ranges::transform(states, std::back_inserter(before_), standings_of);
   if (first_excess_ > 0) {
-    join(states_);
-    levers_ = levers_for(relieved_, states_.front().island, states_[std::min(base_case, states_.size() - 1)].island,
+    join(states);
+    levers_ = levers_for(relieved_, states.front().island, states[std::min(base_case, states.size() - 1)].island,
                          controls_of(area));
   }
-  best_ = last_ = judged(states_, std::vector<double>(levers_.size()));
+  course_.best = course_.last = judged(states, std::vector<double>(levers_.size()));
 }
 
 PlanSearch::States PlanSearch::states_of(const SolvedArea& area) const {
@@ -81,12 +83,44 @@ PlanSearch::States PlanSearch::states_of(const SolvedArea& area) const {
   if (has_other_stage_) {
     states.push_back({area.in_other_stage(*island)});
   }
+  find_limits(states);
+  return states;
+}
+
+void PlanSearch::find_limits(States& states) const {
   for (State& state : states) {
     state.limits = limits_in(state.island);
   }
   for (std::size_t place = 0; place < states.size(); place += other_stage) {
     states[place].relieved = limits_of(element_, states[place].island, states[place].limits);
   }
+}
+
+// A stage that is only judged stays as it is.
+PlanSearch::States PlanSearch::rehearsed(const Course& course, std::span<const double> moves) const {
+  std::map<std::pair<Field, std::int32_t>, ControlMove> by_control;
+  for (std::size_t place = 0; place < levers_.size(); ++place) {
+    if (const Lever& lever = levers_[place]; moves[place] != 0 || course.last.moves[place] != 0) {
+      ControlMove& move = by_control[{lever.control.field, lever.control.index}];
+      move = {&lever.control, move.from + course.last.moves[place] * lever.per_pu,
+              move.to + moves[place] * lever.per_pu};
+    }
+  }
+  std::vector<ControlMove> all;
+  std::ranges::copy(by_control | std::views::values, std::back_inserter(all));
+  States states;
+  states.reserve(course.states->size());
+  for (const State& state : *course.states) {
+    std::optional<LinearIsland> moved = state.has_joined
+                                            ? rehearse(state.island, network_after(state.island, all),
+                                                       tangents_in(others_, island_, states.size() == base_case))
+                                            : state.island;
+    if (!moved) {
+      return {};
+    }
+    states.push_back({std::move(*moved)});
+  }
+  find_limits(states);
   return states;
 }
 
@@ -116,11 +150,13 @@ PlanSearch::Trial PlanSearch::judged(const States& states, std::vector<double> m
   const std::vector<const Limit*>& relieved = states.front().relieved;
   Trial trial{.cost = cost_of(moves), .excess = relieved.front()->excess()};
   trial.moves = std::move(moves);
+  const auto standings = std::make_shared<std::vector<Standings>>();
+  trial.standings = standings;
   const auto same = std::ranges::find(relieved, relieved_.name, &Limit::name);
   trial.plan.set_after((same == relieved.end() ? relieved.front() : *same)->value());
   for (std::size_t place = 0; place < states.size(); ++place) {
     center::ReliefPlan::Violations& lists = lists_of(trial.plan, place, states.size());
-    for (const auto& [name, now] : trial.standings.emplace_back(standings_of(states[place]))) {
+    for (const auto& [name, now] : standings->emplace_back(standings_of(states[place]))) {
       const auto before = before_[place].find(name);
       if (now.excess <= 0) {
         continue;
@@ -138,23 +174,25 @@ PlanSearch::Trial PlanSearch::judged(const States& states, std::vector<double> m
 }
 
 // A plan that passes other limits is only better than none, and only if it leaves less excess in all.
-bool PlanSearch::is_better(const Trial& trial) const {
-  const auto rank = [this](const Trial& each) {
-    const double left = std::max(each.excess, 0.0) + each.new_excess;
-    return std::tuple(left >= first_excess_ && each.cost > 0, each.new_excess > 0 || each.cost == 0, left, each.cost);
+bool PlanSearch::is_better(const Course& course, const Trial& trial) const {
+  const auto rank = [&](const Trial& each) {
+    const double left = std::max(each.excess + course.doubt, 0.0) + each.new_excess;
+    return std::tuple(left >= first_excess_ + course.doubt && each.cost > 0, each.new_excess > 0 || each.cost == 0,
+                      left, each.cost);
   };
-  return rank(trial) < rank(best_);
+  return rank(trial) < rank(course.best);
 }
 
 // A limit that is nearer than its margin gives up half of its room, or none if the last trial has passed some limit.
-std::vector<PlanTerms> PlanSearch::conditions() const {
+std::vector<PlanTerms> PlanSearch::conditions(const Course& course, double margin_share) const {
+  const Trial& last = course.last;
   const double reserve =
-      relieved_.is_flow() ? 0 : std::clamp(relief::reserve_share * last_.excess, 0.0, relief::most_reserve_pu);
+      relieved_.is_flow() ? 0 : std::clamp(relief::reserve_share * last.excess, 0.0, relief::most_reserve_pu);
   const double caution =
-      std::clamp(relief::forecast_error * last_.excess / margins_of(relieved_.name).others, 1.0, relief::most_caution);
-  const bool has_passed = last_.new_excess > 0;
+      std::clamp(relief::forecast_error * last.excess / margins_of(relieved_.name).others, 1.0, relief::most_caution);
+  const bool has_passed = last.new_excess > 0;
   std::vector<PlanTerms> all;
-  for (auto before = before_.begin(); const State& state : states_) {
+  for (auto before = before_.begin(); const State& state : *course.states) {
     if (!state.has_joined) {
       break;
     }
@@ -163,9 +201,10 @@ std::vector<PlanTerms> PlanSearch::conditions() const {
       const auto found = before->find(limit.name);
       const double room = found == before->end() ? std::numeric_limits<double>::infinity() : -found->second.excess;
       const relief::Margins& margins = margins_of(limit.name);
-      const bool is_relieved = room < 0 && std::ranges::count(states_.front().relieved, &limit) > 0;
-      const double wanted = std::ldexp(margins.others * caution, has_passed ? setbacks_ : 0);
-      const double margin = is_relieved ? margins.aim + reserve : std::min(wanted, has_passed ? room : room / 2);
+      const bool is_relieved = room < 0 && std::ranges::count(course.states->front().relieved, &limit) > 0;
+      const double wanted = std::ldexp(margins.others * caution, has_passed ? course.setbacks : 0);
+      const double margin =
+          is_relieved ? margins.aim + reserve : margin_share * std::min(wanted, has_passed ? room : room / 2);
       if (std::isfinite(limit.bound) && margin >= 0) {
         conditions.kept.push_back({&limit, limit.bound - margin * limit.size(), is_relieved});
       }
@@ -197,29 +236,92 @@ double PlanSearch::cost_of(std::span<const double> moves) const {
   return cost;
 }
 
-std::optional<grid::Snapshot> PlanSearch::next() {
-  const relief::Margins& margins = margins_of(relieved_.name);
+bool PlanSearch::is_worth_a_trial(const Course& course, double excess, std::span<const double> moves) const {
+  const Trial& best = course.best;
+  const double least_gain =
+      std::max(margins_of(relieved_.name).least_gain, relief::least_further_gain * (first_excess_ - best.excess));
+  const bool may_cure = excess + course.doubt <= 0 && (!course.cures(best) || cost_of(moves) < best.cost);
+  const bool may_gain = !course.cures(best) && (best.new_excess > 0 || excess < best.excess - least_gain);
+  const auto is_same = [=](const std::vector<double>& earlier) { return std::ranges::equal(earlier, moves); };
+  return (may_cure || may_gain) && cost_of(moves) > 0 && std::ranges::none_of(course.tried, is_same);
+}
+
+std::optional<std::vector<double>> PlanSearch::proposed(const Course& course, Obstacles& obstacles) const {
+  const Trial& best = course.best;
   const bool is_near_enough =
-      best_.plan.is_cured() && (best_.cost == 0 || best_.excess > -2 * margins.aim ||
-                                (!moves_units(best_.moves) && best_.excess > -2 * relief::most_reserve_pu));
-  if (is_near_enough || std::ssize(tried_) == relief::most_trials || overreaches_ == relief::most_overreaches) {
+      course.cures(best) && (best.cost == 0 || best.excess > course.doubt - 2 * margins_of(relieved_.name).aim ||
+                             (!moves_units(best.moves) && best.excess > -2 * relief::most_reserve_pu));
+  if (is_near_enough || course.overreaches == relief::most_overreaches) {
     return std::nullopt;
   }
-  join(states_);
-  std::optional<ProposedMoves> proposal = propose(levers_, conditions(), last_.moves, budget_);
+  join(*course.states);
+  const auto with_margins = [&](double share) {
+    return propose(levers_, conditions(course, share), course.last.moves, course.budget);
+  };
+  std::optional<ProposedMoves> proposal = with_margins(1);
   if (!proposal) {
     return std::nullopt;
   }
-  obstacles_ = std::move(proposal->obstacles);
-  std::vector<double> moves = rounded(std::move(proposal->moves));
-  const double least_gain = std::max(margins.least_gain, relief::least_further_gain * (first_excess_ - best_.excess));
-  const bool may_cure = proposal->excess <= 0 && (!best_.plan.is_cured() || cost_of(moves) < best_.cost);
-  const bool may_gain =
-      !best_.plan.is_cured() && (best_.new_excess > 0 || proposal->excess < best_.excess - least_gain);
-  if ((!may_cure && !may_gain) || cost_of(moves) == 0 || std::ranges::count(tried_, moves) > 0) {
-    return std::nullopt;
+  if (proposal->excess > 0 && proposal->excess < proposal->cost_of_margins && !course.cures(best)) {
+    if (std::optional<ProposedMoves> closer = with_margins(relief::thin_margin_share); closer && closer->excess <= 0) {
+      proposal = std::move(closer);
+    }
   }
-  return readings_of(tried_.emplace_back(std::move(moves)));
+  obstacles = std::move(proposal->obstacles);
+  std::vector<double> moves = rounded(std::move(proposal->moves));
+  return is_worth_a_trial(course, proposal->excess, moves) ? std::optional(std::move(moves)) : std::nullopt;
+}
+
+bool PlanSearch::has_come_true() const {
+  const Trial& best = course_.best;
+  return foreseen_end_ && best.moves == course_.tried.back() && best.new_excess == 0 &&
+         (*foreseen_end_ <= 0) == best.plan.is_cured() &&
+         std::abs(best.excess - *foreseen_end_) < margins_of(relieved_.name).least_gain;
+}
+
+void PlanSearch::begin_rehearsals() {
+  Rehearsals& home = home_.emplace(Rehearsals{.course = course_});
+  home.course.doubt = relief::rehearsal_doubt * margins_of(relieved_.name).aim;
+  if (std::ssize(course_.tried) < relief::most_trials && !has_come_true()) {
+    home.first = home.next = proposed(course_, obstacles_);
+  }
+  home.obstacles = obstacles_;
+}
+
+bool PlanSearch::prepare() {
+  if (!home_) {
+    begin_rehearsals();
+  } else if (Rehearsals& home = *home_; home.go_on()) {
+    States states = rehearsed(home.course, home.next.value());
+    home.has_failed = states.empty();
+    if (!home.has_failed) {
+      ++home.count;
+      home.course.tried.push_back(home.next.value());
+      advance(home.course, std::move(states));
+      home.next = proposed(home.course, home.obstacles);
+    }
+  }
+  return home_->go_on();
+}
+
+// What cannot be rehearsed is left to a trial, and so is the very first proposal if rehearsals find nothing.
+std::optional<grid::Snapshot> PlanSearch::next() {
+  while (prepare()) {
+  }
+  Rehearsals home = std::exchange(home_, std::nullopt).value();
+  foreseen_end_.reset();
+  if (Trial& best = home.course.best;
+      best.moves != course_.best.moves && is_worth_a_trial(course_, best.excess, best.moves)) {
+    if (!home.next && best.new_excess == 0 && harm_ == center::ReliefPlan::NONE) {
+      foreseen_end_ = best.excess;
+      obstacles_ = std::move(home.obstacles);
+    }
+    return readings_of(course_.tried.emplace_back(std::move(best.moves)));
+  }
+  if (home.first && (home.count == 0 || course_.tried.empty())) {
+    return readings_of(course_.tried.emplace_back(std::move(*home.first)));
+  }
+  return std::nullopt;
 }
 
 center::ReliefPlan::Setback PlanSearch::harm_in(const SolvedArea& trial, const States& states) const {
@@ -227,7 +329,7 @@ center::ReliefPlan::Setback PlanSearch::harm_in(const SolvedArea& trial, const S
   const auto has_same_ties = [](const State& one, const State& other) {
     return one.island.tie_ids() == other.island.tie_ids();
   };
-  if (!std::ranges::equal(states | std::views::take(other_stage), states_ | std::views::take(other_stage),
+  if (!std::ranges::equal(states | std::views::take(other_stage), *course_.states | std::views::take(other_stage),
                           has_same_ties) ||
       states.front().relieved.empty()) {
     return center::ReliefPlan::NO_SOLUTION;
@@ -249,31 +351,35 @@ center::ReliefPlan::Setback PlanSearch::harm_in(const SolvedArea& trial, const S
              : center::ReliefPlan::NONE;
 }
 
+bool PlanSearch::advance(Course& course, States states) const {
+  Trial judgement = judged(states, course.tried.back());
+  const double cost = judgement.cost;
+  if (judgement.excess >= course.last.excess && cost > course.last.cost && course.last.new_excess == 0) {
+    course.budget = (course.last.cost + cost) / 2;  // It has gone past what the forecast can see.
+    ++course.overreaches;
+    return false;
+  }
+  course.last = std::move(judgement);
+  course.states = std::make_shared<States>(std::move(states));
+  if (is_better(course, course.last)) {
+    course.best = course.last;
+  }
+  if (course.last.new_excess > 0 && ++course.setbacks >= relief::trials_at_full_size) {
+    course.budget = ((course.best.new_excess > 0 ? 0 : course.best.cost) + cost) / 2;
+  }
+  return true;
+}
+
 void PlanSearch::take(const std::optional<SolvedArea>& trial) {
   States states = trial ? states_of(*trial) : States();
-  const double cost = cost_of(tried_.back());
+  const double cost = cost_of(course_.tried.back());
   if (const auto harm = trial ? harm_in(*trial, states) : center::ReliefPlan::NO_SOLUTION;
       harm != center::ReliefPlan::NONE) {
     harm_ = harm;
     harmful_cost_ = cost;
-    budget_ = ((last_.cost < cost ? last_.cost : 0) + cost) / 2;
-    return;
-  }
-  Trial judgement = judged(states, tried_.back());
-  if (judgement.excess >= last_.excess && cost > last_.cost && last_.new_excess == 0) {
-    budget_ = (last_.cost + cost) / 2;  // It has gone past what the forecast can see.
-    ++overreaches_;
-    return;
-  }
-  last_ = std::move(judgement);
-  states_ = std::move(states);
-  if (is_better(last_)) {
-    best_ = last_;
-  }
-  if (last_.new_excess > 0 && ++setbacks_ >= relief::trials_at_full_size) {
-    budget_ = ((best_.new_excess > 0 ? 0 : best_.cost) + cost) / 2;
-  } else if (harm_ != center::ReliefPlan::NONE && last_.new_excess == 0) {
-    budget_ = (cost + harmful_cost_) / 2;
+    course_.budget = ((course_.last.cost < cost ? course_.last.cost : 0) + cost) / 2;
+  } else if (advance(course_, std::move(states)) && harm_ != center::ReliefPlan::NONE && course_.last.new_excess == 0) {
+    course_.budget = (cost + harmful_cost_) / 2;
   }
 }
 
@@ -296,11 +402,11 @@ grid::Snapshot PlanSearch::readings_of(std::span<const double> moves) const {
 }
 
 center::ReliefPlan PlanSearch::plan() const {
-  center::ReliefPlan plan = best_.plan;
-  plan.set_trials(tried_.size());
+  center::ReliefPlan plan = course_.best.plan;
+  plan.set_trials(course_.tried.size());
   plan.set_setback(plan.is_cured() ? center::ReliefPlan::NONE : harm_);
   for (std::size_t place = 0; place < obstacles_.size() && !plan.is_cured(); ++place) {
-    for (const auto& [name, standing] : best_.standings[place]) {
+    for (const auto& [name, standing] : course_.best.standings->at(place)) {
       if (std::ranges::count(obstacles_[place], name) > 0 && standing.excess <= 0 &&
           standing.excess > -margins_of(name).worse) {
         add(name, standing.measure, *lists_of(plan, place, before_.size()).mutable_obstacles());

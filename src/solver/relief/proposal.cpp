@@ -100,16 +100,20 @@ class Program {
     }
     ProposedMoves proposal{.moves = moves(), .excess = -endless};
     const std::vector<Pair> step = forecast(states_.front());
+    double relieved_size = 1;
     for (const PlanTerms::Kept& kept : states_.front().kept) {
       if (kept.is_relieved) {
         proposal.excess = std::max(proposal.excess, kept.limit->excess(kept.limit->after(step)));
+        relieved_size = kept.limit->size();
       }
     }
     for (const State& state : states_) {
       std::vector<Limit::Name>& names = proposal.obstacles.emplace_back();
-      for (const auto& [row, limit] : state.other_rows) {
-        if (program_.price(row) > 0 && limit->name.second >= 0) {
-          names.push_back(limit->name);
+      for (const auto& [row, kept] : state.other_rows) {
+        if (const Limit& limit = *kept.limit; program_.price(row) > 0 && limit.name.second >= 0) {
+          names.push_back(limit.name);
+          proposal.cost_of_margins +=
+              program_.price(row) * (limit.bound - kept.bound) / (relief::excess_cost * relieved_size);
         }
       }
     }
@@ -122,7 +126,7 @@ class Program {
     std::vector<std::optional<Effect>> effects;  ///< By lever.
     std::vector<PlanTerms::Kept> kept;
     std::map<const Limit*, int> excesses;  ///< Columns.
-    std::vector<std::pair<int, const Limit*>> other_rows;
+    std::vector<std::pair<int, PlanTerms::Kept>> other_rows;
     std::map<Node, std::array<Limit, 2>> plants;  ///< Those whose setpoints have moved.
   };
 
@@ -196,7 +200,7 @@ class Program {
       entries.push_back({unmet_reserve_, -1});
     }
     if (const int row = program_.add_row(entries, -endless, room); !kept.is_relieved) {
-      state.other_rows.emplace_back(row, &limit);
+      state.other_rows.emplace_back(row, kept);
     }
   }
 

@@ -47,8 +47,9 @@ struct PlanTerms {
 };
 
 struct ProposedMoves {
-  std::vector<double> moves;  ///< By lever.
-  double excess = 0;          ///< The forecast for the relieved element, as in Limit::excess.
+  std::vector<double> moves;   ///< By lever.
+  double excess = 0;           ///< The forecast for the relieved element, as in Limit::excess.
+  double cost_of_margins = 0;  ///< At most so much of that is owed to the other limits' margins.
   /// By state: the other limits that keep it from going further.
   std::vector<std::vector<Limit::Name>> obstacles;
 };
