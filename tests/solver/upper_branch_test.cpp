@@ -172,7 +172,7 @@ TEST(APocketInALargeNetwork, IsLeftUndeterminedAfterABoundedSearch) {
   const auto run = Federation(grid, std::vector{branch_outage(2)}, {.tap = &tap}).solve();
   EXPECT_EQ(run->outage("branch-2").no_solution(), peer::REASON_UNDETERMINED);
   EXPECT_LE(run->hard_outages.at("branch-2").exchanges, 160) << "it seeks an ordinary root for 141";
-  EXPECT_LE(tests, 3);
+  EXPECT_EQ(tests, 0) << "its owner can tell that the root is lower";
 }
 
 // The same pocket lies with the owner of the outage or at a neighbour, and a third area hardly feels it.

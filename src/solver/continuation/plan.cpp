@@ -29,8 +29,6 @@ constexpr double steep_tangent = 0.5;
 constexpr double aimed_clearance = 1.5 * continuation::last_state_clearance;
 constexpr double least_clearance = continuation::last_state_clearance / 2;
 constexpr int most_legs = 32;
-/// While the owner's X-nodes move by less, the equivalents are good enough for a span nine times in ten.
-constexpr double unfelt_move_pu = 0.02;
 
 /// Toward a nose, the tangent grows as one over the square root of the share that is left. Limits make a flat one grow
 /// too, so that gives none.

@@ -8,6 +8,9 @@
 
 namespace tieline::solver {
 
+/// While the owner's X-nodes move by less, the equivalents are good enough for a span nine times in ten.
+inline constexpr double unfelt_move_pu = 0.02;
+
 struct Plan {
   std::vector<CurvePoint> waypoints;
   CurveEnd turn;         ///< If it meets one: shortly after the last waypoint, or after its start if it has none.

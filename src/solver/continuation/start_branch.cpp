@@ -9,6 +9,7 @@
 #include "solver/algebra/reversed_modes.hpp"
 #include "solver/area/blended_matrices.hpp"
 #include "solver/area/jacobian.hpp"
+#include "solver/continuation/plan.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -68,6 +69,7 @@ class BaseBranch::Factored {
 
   [[nodiscard]] const BlendedMatrices& matrix() const { return matrix_; }
   [[nodiscard]] int sign() const { return factors_.sign() * closed_.sign(); }
+  [[nodiscard]] int held_sign() const { return factors_.sign(); }
 
   /// `changed` are the nodes whose rows differ. U has the two rows of each, and the change of the slack's column.
   [[nodiscard]] Ratios ratios_at(const Interior& start, const BlendedMatrices& after,
@@ -173,12 +175,7 @@ BaseBranch::BaseBranch(std::function<Interior()> base, std::shared_ptr<const Red
 
 BaseBranch::~BaseBranch() = default;
 
-StartBranch BaseBranch::of_start(const Linearisation& start) const {
-  const Interior& area = start.at.area.value();
-  if (area.ties().empty()) {
-    return StartBranch::unknown;
-  }
-  const bool is_dear = !has_cheap_factors(area.network());
+const Interior& BaseBranch::factored_base() const {
   std::call_once(once_, [&] {
     base_ = make_base_();
     for_each_index(
@@ -186,9 +183,39 @@ StartBranch BaseBranch::of_start(const Linearisation& start) const {
         [this](int weight) {
           factored_[weight] = std::make_unique<const Factored>(*base_, weight, others_->equivalent().jacobian);
         },
-        is_dear);
+        !has_cheap_factors(base_->network()));
   });
-  const Interior& base = base_.value();
+  return base_.value();
+}
+
+bool BaseBranch::is_below_own_nose(const Linearisation& root) const {
+  const Interior& area = root.at.area.value();
+  if (area.ties().empty()) {
+    return false;
+  }
+  const Interior& base = factored_base();
+  const auto& [unloaded, loaded] = factored_;
+  if (area.ties().size() != base.ties().size() || unloaded->held_sign() != loaded->held_sign() ||
+      root.sign * area.problem().base_sign == others_->sign() * loaded->sign()) {
+    return false;
+  }
+  std::vector<double> move = area.boundary();
+  std::ranges::transform(move, base.boundary(), move.begin(), std::minus{});
+  return spread_of(move) <= unfelt_move_pu && std::ranges::all_of(std::array{0, 1}, [&](int weight) {
+           const Factored here(area, weight, others_->equivalent().jacobian);
+           const int turn = weight == 0 ? 1 : -1;
+           return here.held_sign() == turn * factored_[weight]->held_sign() &&
+                  here.sign() == turn * factored_[weight]->sign();
+         });
+}
+
+StartBranch BaseBranch::of_start(const Linearisation& start) const {
+  const Interior& area = start.at.area.value();
+  if (area.ties().empty()) {
+    return StartBranch::unknown;
+  }
+  const bool is_dear = !has_cheap_factors(area.network());
+  const Interior& base = factored_base();
   const BlendedMatrices after(area);
   const std::vector<Node> changed = after.nodes_changed_from(factored_[1]->matrix());
   if (changed.size() > most_changed_nodes) {

@@ -38,9 +38,16 @@ class BaseBranch {
 
   /// The other areas have lost nothing but their halves of the owner's dead ties.
   [[nodiscard]] StartBranch of_start(const Linearisation& start) const;
+  /// Whether a root lies below a nose inside the owner's area. With the X-nodes held, the determinant then has another
+  /// sign with the load than without, while the boundary system keeps the base solution's signs. False if that is not
+  /// plain.
+  [[nodiscard]] bool is_below_own_nose(const Linearisation& root) const;
 
  private:
   class Factored;
+
+  /// Factors it on first use.
+  [[nodiscard]] const Interior& factored_base() const;
 
   std::function<Interior()> make_base_;
   std::shared_ptr<const Reduction> others_;

@@ -82,6 +82,14 @@ bool is_plainly_upper(const Parties& parties, const CheckedPoint& tested, std::o
   return is_plainly_upper(std::move(areas), parties.x_count);
 }
 
+/// The whole test would have every area factor itself six times, only to find that. A sign can also turn with no load,
+/// but not where the owner holds a voltage and no other area has opposed plants.
+bool is_plainly_lower(const Parties& parties, const CheckedPoint& root) {
+  return parties.base_branch && root.own.holds_voltage() &&
+         std::ranges::none_of(root.others(), [](const auto& area) { return area->answer.has_opposed_plants(); }) &&
+         parties.base_branch->is_below_own_nose(*root.point);
+}
+
 /// Leaves `point` with the answers to the test, or null if an area has failed.
 Task<bool> passes_test(Coordinator& coordinator, CheckedPoint& point) {
   const Parties& parties = *coordinator.parties();
@@ -203,7 +211,10 @@ Task<Candidate> with_standing(Coordinator& coordinator, Candidate candidate, boo
       co_return candidate;
     }
     CheckedPoint tested = root;
-    const bool passes = co_await passes_test(coordinator, tested);
+    bool passes = false;
+    if (!is_plainly_lower(parties, root)) {
+      passes = co_await passes_test(coordinator, tested);
+    }
     if (!passes) {
       coordinator.note_lower_root(root);
       if (tested && root->at.area && !coordinator.may_be_one_of_several_threads()) {
