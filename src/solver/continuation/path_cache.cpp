@@ -1,5 +1,7 @@
 #include "solver/continuation/path_cache.hpp"
 
+#include <algorithm>
+
 #include "solver/codec/path_code.hpp"
 #include "solver/controls/slack_ends.hpp"
 
@@ -90,7 +92,8 @@ void PathCache::Queue::push(std::uint64_t id, std::size_t size, const std::funct
     sizes.erase(place->second);
   }
   place->second = sizes.emplace(sizes.end(), id, size);
-  for (bytes += size; bytes > most_bytes && sizes.size() > fewest; sizes.pop_front()) {
+  const auto holds_all = [this](const Room& room) { return sizes.size() <= room.entries && bytes <= room.bytes; };
+  for (bytes += size; std::ranges::none_of(rooms, holds_all); sizes.pop_front()) {
     bytes -= sizes.front().second;
     places.erase(sizes.front().first);
     evict(sizes.front().first);

@@ -2,10 +2,12 @@
 
 #include <cstddef>
 #include <functional>
+#include <limits>
 #include <list>
 #include <memory>
 #include <mutex>
 #include <unordered_map>
+#include <vector>
 
 #include "solver/continuation/area_path.hpp"
 
@@ -23,10 +25,15 @@ class PathCache {
   peer::PathAnswer answer_at(std::uint64_t id);
 
  private:
-  /// What is kept for as long as it is among the newest: `fewest` entries, and more while they fit in `most_bytes`.
+  /// So many entries, if they fit in so many bytes.
+  struct Room {
+    std::size_t entries = std::numeric_limits<std::size_t>::max();
+    std::size_t bytes = std::numeric_limits<std::size_t>::max();
+  };
+
+  /// What is kept for as long as it is among the newest: as much as any of its rooms holds.
   struct Queue {
-    std::size_t fewest = 0;
-    std::size_t most_bytes = 0;
+    std::vector<Room> rooms;
     std::list<std::pair<std::uint64_t, std::size_t>> sizes;
     std::unordered_map<std::uint64_t, decltype(sizes)::iterator> places;
     std::size_t bytes = 0;
@@ -42,9 +49,10 @@ class PathCache {
   std::unordered_map<std::uint64_t, Point> points_;
   /// All owners' hard outages are under way at once, and each may go back a few points. A point that is missed costs an
   /// exchange and the whole path again, so a large area keeps as many as a small one.
-  Queue states_{.fewest = 768, .most_bytes = 32 << 20};
-  /// Factors and evaluations are most of a point, and can be made again. Those of one chain stay for its links.
-  Queue derived_{.fewest = 12, .most_bytes = 24 << 20};
+  Queue states_{.rooms = {{.entries = 768}, {.bytes = 32 << 20}}};
+  /// Factors and evaluations are most of a point, and can be made again. Those of one chain stay for its links, and so
+  /// do those of some dozens of outages whose questions come in turn.
+  Queue derived_{.rooms = {{.entries = 12}, {.bytes = 24 << 20}, {.entries = 64, .bytes = 96 << 20}}};
 };
 
 }  // namespace tieline::solver
