@@ -123,6 +123,11 @@ class Replica:
         published = outcome["state"] == "published"
         return self.succeed("GET", f"/v1/solutions/{snapshot}").body if published else b'{"solution": null}'
 
+    def undetermined(self, snapshot: int) -> int:
+        """How many of a published snapshot's outages are."""
+        outages = self.get(f"/v1/solutions/{snapshot}/contingencies")["contingencies"]
+        return sum(outage["reason"] == "undetermined" for outage in outages)
+
     def is_healthy(self) -> bool:
         try:
             return self.call("GET", "/v1/health").status == 200

@@ -35,6 +35,7 @@ class Controls:
 
     def _write(self, mbit_s: float, loss: float) -> None:
         """Not with `pack_into`, which clears the bytes first."""
+        self._links = mbit_s, loss
         latest = len(self._paces) - 1
         at = HEAD.size + latest * PACE.size
         self._shared[at : at + PACE.size] = PACE.pack(*self._paces[latest])
@@ -47,6 +48,10 @@ class Controls:
         self._paces.append((from_ns, self._slowed_ns(from_ns), slowdown))
         self._write(mbit_s, loss)
         time.sleep(NOTICE_S)
+
+    def set_apart(self, round_trip_s: float) -> None:
+        self._round_trip_ns = round(round_trip_s * 1e9)
+        self._write(*self._links)
 
     def now_s(self) -> float:
         return self._slowed_ns(time.monotonic_ns()) / 1e9

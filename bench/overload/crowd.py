@@ -49,6 +49,7 @@ def benchmark(arguments: argparse.Namespace, scratch: Path) -> Figures:
     with crowd.running(), ThreadPoolExecutor(1) as pool:
         run = Run(study, crowd, Workload(study, crowd, seed=1), period_s=0)
         victims = crowd.one_per_center()
+        undetermined: list[int] = []
 
         def latency_s(strike: Callable[[], None]) -> float:
             snapshot = len(run.publications) + 1
@@ -57,6 +58,7 @@ def benchmark(arguments: argparse.Namespace, scratch: Path) -> Figures:
             strike()
             publication = run.publications[snapshot] = publishing.result()
             expect(publication.solution is not None, f"snapshot {snapshot} was refused: {publication.outcome}")
+            undetermined.append(crowd.one_per_center(1)[0].undetermined(snapshot))
             print(f"snapshot {snapshot}: {publication.latency_s / controls.slowdown:.1f} s", file=sys.stderr)
             return publication.latency_s / controls.slowdown
 
@@ -68,7 +70,8 @@ def benchmark(arguments: argparse.Namespace, scratch: Path) -> Figures:
             crowd.kill(victim)
         figures["restarted_s"] = latency_s(lambda: crowd.start(victims))
         wait_until(lambda: all(victim.is_healthy() for victim in victims), "the restarted replicas are healthy")
-        return figures | run.check_answers(rules, False, snapshots=len(figures), outages_each=1)
+        checked = run.check_answers(rules, False, snapshots=len(figures), outages_each=1)
+        return figures | {"undetermined": undetermined} | checked
 
 
 def options() -> argparse.ArgumentParser:
