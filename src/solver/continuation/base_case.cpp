@@ -27,6 +27,8 @@ constexpr Tolerance base_tolerance{continuation::base_tie_tolerance_pu, continua
 constexpr int brief_textbook_exchanges = 20;
 /// With many ties, each of the fallback's questions brings megabytes of Jacobians.
 constexpr Extent fallback_extent{.buses = std::numeric_limits<std::int64_t>::max(), .bytes = 1'000'000'000};
+/// Where the load is plainly too much, they mostly delay the refusal.
+constexpr Extent hopeless_extent{.buses = fallback_extent.buses, .bytes = 300'000'000};
 
 /// A curve that gets this far may have been ended by tangled limits, and not by the load.
 constexpr double nearly_whole_share = 0.9;
@@ -437,7 +439,7 @@ class BaseCase {
     // Pivoting finds the states that tangled limits hide, and takes a hundred exchanges to find none.
     const bool pivots = best_.is_sound() ? is_tangled_ : best_.is_root() || !(has_collapsed_ || is_overwhelmed_);
     if (!is_settled() && !(pivots && has_few_ties())) {
-      co_await solve_as_textbook();
+      co_await solve_as_textbook(pivots);
     }
     if (pivots && !is_settled()) {
       co_await fall_back(
@@ -605,7 +607,7 @@ class BaseCase {
   Task<bool> fall_back(int exchanges) {
     coordinator_.set_budget(coordinator_.exchanges() + exchanges);
     if (!has_few_ties()) {
-      coordinator_.limit_search(fallback_extent);
+      coordinator_.limit_search(is_hopeless_ ? hopeless_extent : fallback_extent);
     }
     std::vector<CheckedPoint> starts(1);
     starts[0] = co_await coordinator_.begin(problem_.start(Start::MODEL));
@@ -624,7 +626,8 @@ class BaseCase {
   }
 
   /// Where the curve from no load has collapsed and no limit can hide a state, Newton's method only wanders for longer.
-  Task<bool> solve_as_textbook() {
+  /// The search that `pivots` makes the long attempts too, so a hopeless one does not make them twice.
+  Task<bool> solve_as_textbook(bool pivots) {
     bool needs_longer = is_tangled_;
     if (origin_ && !is_tangled_) {
       consider(co_await in_turn(brief_textbook, plain_start(), has_usual_plain_start()));
@@ -633,7 +636,7 @@ class BaseCase {
         give_up_hope_if_large();
       }
     }
-    if (origin_ && needs_longer) {
+    if (origin_ && needs_longer && !(pivots && is_hopeless_)) {
       consider(co_await in_turn(textbook, plain_start(), has_usual_plain_start()));
     }
     co_return true;
