@@ -108,6 +108,7 @@
 - [The start's branch by a small matrix](hard-outages/the-starts-branch-by-a-small-matrix.md): How is an outage's start shown to be upper without six factorisations, or five Jacobians from every area?
 - [Trying the small plants](hard-outages/trying-the-small-plants.md): Among many plants with little range, how is a flat turn told from a collapse, without passing every handover?
 - [Turns by the curve's length, and what hard outages still cost](hard-outages/turns-by-the-curves-length.md): How is a turn found in a few exchanges, and what do hard outages still cost? *Partly superseded.*
+- [What a cluster repeats, and what a refusal wastes](hard-outages/what-a-cluster-repeats.md): A hard outage's profile is flat. Which work could still go without changing a decision?
 - [What a hard outage costs](hard-outages/what-a-hard-outage-costs.md): Where did its seconds and megabytes go on large networks, and what is shared now?
 - [Which searches decide](hard-outages/which-searches-decide.md): Can `src/solver/continuation` lose 1,900 lines by dropping the searches that newer ones have made needless? No: nearly each is some outage's only way to its state.
 
