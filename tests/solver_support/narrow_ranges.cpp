@@ -91,26 +91,30 @@ Audit try_every_limit_state(const Solve& run, const RandomStudy& study, const gr
   const auto& [bare, outages, conditions] = study;
   Audit audit;
   const auto judge = [&](const std::string& name, peer::Reason reason, const std::optional<Reported>& ours,
-                         const grid::Grid& solved, const grid::Grid& without_idle, const Islands& islands) {
+                         const grid::Grid& solved, const grid::Grid& without_idle,
+                         const std::vector<Islands>& choices) {
     // A state that only the band of the rules allows refutes a verdict, but need not be found.
     const double allowed_pu = reason == peer::REASON_UNDETERMINED ? 0 : band_pu;
+    // Of two near equals, either may be the main part.
+    const auto has_root = [&](const Islands& islands) { return has_ordinary_root(without_idle, islands, allowed_pu); };
     if (ours && is_regulated(solved, ours->state)) {
       ++audit.both_solved;
-    } else if (has_ordinary_root(without_idle, islands, allowed_pu)) {
+    } else if (std::ranges::all_of(choices, has_root)) {
       audit.faults.push_back(name + (ours ? ": no voltage is held" : ": it is not solved") + ", though it could be");
     }
   };
   const bool is_solved = run.base().refusal() == peer::REASON_NONE;
   const grid::Grid whole = is_solved ? with_solved_impedances(given, run.report()) : given;
   const auto base = is_solved ? std::optional(check_report(run.report(), whole, {}, nullptr)) : std::nullopt;
-  judge("base case", run.base().refusal(), base, whole, bare, base_islands(bare));
+  judge("base case", run.base().refusal(), base, whole, bare, {base_islands(bare)});
+  const Islands islands = base_islands(bare);
   for (const grid::Outage& outage : std::span(outages).first(base ? outages.size() : 0)) {
     const grid::Grid after = without(whole, outage);
     const peer::Reason reason = run.outage(outage.id).no_solution();
     judge(outage.id, reason,
           reason == peer::REASON_NONE ? std::optional(check_report(run.report(outage.id), after, {}, &*base))
                                       : std::nullopt,
-          after, without(bare, outage), surviving_islands(without(bare, outage), base_islands(bare)));
+          after, without(bare, outage), permitted_islands(without(bare, outage), &islands));
   }
   return audit;
 }
