@@ -91,6 +91,7 @@
 - [A refusal suspected only healthy centers](base-case/refusal-suspects-only-healthy-centers.md)
 - [A weak resistive branch beside a shifter got a snapshot refused](base-case/resistive-branch-beside-a-shifter-refuses-snapshot.md)
 - [A ring bus of resistive breakers is refused](base-case/ring-of-resistive-breakers-refused.md)
+- [A root past a right angle is refused](base-case/root-past-a-right-angle-is-refused.md)
 - [A series capacitor hid two noses](base-case/series-capacitor-hides-two-noses.md)
 - [A series-compensated line was taken for the lower branch](base-case/series-compensated-line-taken-for-the-lower-branch.md)
 - [A shortfall behind a weak line is `diverged`](base-case/shortfall-behind-a-weak-line-is-diverged.md)

@@ -443,6 +443,19 @@ def test_the_base_case_may_be_the_last_state_of_a_curve_that_begins_with_a_leap(
     audit(program, 1090020516, "--narrow-ranges", "--only", "branch-3")
 
 
+def test_either_of_two_near_equal_parts_may_be_the_one_that_collapses(program):
+    audit(program, 1005020599, "--narrow-ranges", "--only", "branch-6")
+
+
+def test_the_fast_path_weighs_a_lost_unit_whose_power_the_ties_show_in_part(program):
+    audit(program, 1005020776, "--narrow-ranges", "--only", "generator-2")
+
+
+@open_bug("base-case-past-a-right-angle-is-refused")
+def test_a_base_case_is_solved_whose_only_solution_has_lines_past_a_right_angle(program):
+    audit(program, 1005040099, "--feeders", "--outages", "0")
+
+
 def test_a_lost_tie_hides_no_residual_of_a_feeder(program):
     audit(program, 341315, "--feeders", "--stiff-links")
 

@@ -14,6 +14,10 @@ bend the plants' outputs by less than their sure room. That is 0.002 pu for each
 **The same with a lost load.** With `--stiff-links`, narrow-range network 963202634 showed it for `branch-5`, which darkens 72 MW. To apply the owner's rule to lost loads handed on sound outages, since the owner knows
 nothing of the true room. So now the neighbour also weighs that bend against its own plants' room above QMIN, for any change of its net exchange.
 
+**The ties may show only a part.** In 1005020776, `generator-2` loses 22 MW, of which the owner's other unit makes up half. The ties' 11 MW stayed within the room, but the whole 22 MW cross the
+owner's own lines, and the neighbour's plant reached QMIN at 0.375. Version 0.8.0 handed that outage on. The owner now takes the larger of its ties' bend and that of the lost power.
+`members-120` has the same 60 hard outages as before.
+
 **Not covered.** The same could happen when such an owner loses a line and no bus.
 For a few minutes the rule also took lines that bring an owner's last plant to a limit. Then `branch-20` of network 926002389 went to the general path, which wrongly leaves it not connected (`unbroken-curve-is-not-connected`).
 

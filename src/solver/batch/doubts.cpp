@@ -31,10 +31,16 @@ double bend_of_outputs_pu(std::span<const double> flows) {
   return batch::firm_impedance_pu * std::transform_reduce(flows.begin(), flows.end(), flows.begin(), 0.0) / 4;
 }
 
-/// If those plants are the island's last, that must stay within the room that they are sure to have.
-bool may_rely_on_others(const LaneCase& each) {
-  return each.others_hold_voltage || (each.change.units.empty() ? 0 : bend_of_outputs_pu(each.flow_changes_pu)) <
-                                         each.holding_areas * batch::firm_room_pu;
+/// If those plants are the island's last, that must stay within the room that they are sure to have. A lost unit's
+/// power is made up over the owner's own lines too, so the ties may show only a part of it.
+bool may_rely_on_others(const Network& network, const LaneCase& each) {
+  double lost_pu = 0;
+  for (const int unit : each.change.units) {
+    lost_pu += network.units[unit].running ? network.units[unit].scheduled.real() : 0;
+  }
+  const double bend_pu = std::max(bend_of_outputs_pu(each.flow_changes_pu), bend_of_outputs_pu({&lost_pu, 1}));
+  return each.others_hold_voltage ||
+         (each.change.units.empty() ? 0 : bend_pu) < each.holding_areas * batch::firm_room_pu;
 }
 
 /// A spring that holds the magnitude at a watched position.
@@ -84,7 +90,7 @@ void Doubts::judge(LaneCase& each, bool has_moved_far) {
   const bool is_without_control =
       each.correction.loses_all_control() ||
       (tables_.holding_count == 0 && is_owner() && !each.change.units.empty() && !each.others_hold_voltage);
-  const bool relies_on_others = !has_moved_far && may_rely_on_others(each);
+  const bool relies_on_others = !has_moved_far && may_rely_on_others(area_.base->network, each);
   if (each.correction.is_past_fold() || each.weakness.is_repelled() ||
       (is_without_control && !relies_on_others && !each.darkens_all(area_)) || each.must_give_up() ||
       !encodable(each.flow_changes_pu) || may_lose_control_on_the_way(each) ||
