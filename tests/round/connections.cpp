@@ -222,6 +222,10 @@ bool Connections::is_always_connected(ReplicaId peer) const {
   return !router_ || hub_ || peer.center == self_.center || std::ranges::count(hubs_, peer) > 0;
 }
 
+bool Connections::is_needless(ReplicaId peer) const {
+  return !is_always_connected(peer) && !router_->wants_connection(peer);
+}
+
 bool Connections::answers(ReplicaId peer) const {
   return world_.machine(peer).up() && !world_.machine(peer).paused() && !is_cut_either_way(world_, self_, peer);
 }
@@ -244,8 +248,7 @@ void Connections::dial(ReplicaId peer) {
 
 // Only the lower of two replicas opens a connection. The higher knocks.
 void Connections::try_to_connect(ReplicaId peer) {
-  if ((is_open(peer) && !(channels_.at(peer).carrier && self_ < peer)) ||
-      (router_ && !is_always_connected(peer) && !router_->wants_connection(peer))) {
+  if ((is_open(peer) && !(channels_.at(peer).carrier && self_ < peer)) || is_needless(peer)) {
     channels_.at(peer).is_dialling = false;
     return;
   }
@@ -297,7 +300,13 @@ void Connections::open(ReplicaId peer, std::uint64_t connection, const std::weak
   }
   Channel& channel = channels_.at(peer);
   channel.outgoing = std::make_shared<Stream>(world_, self_, peer, connection, other, carrier);
-  channel.outgoing->when_stalled([dialler = self_ < peer ? weak_from_this() : other, to = std::max(self_, peer)] {
+  channel.outgoing->when_stalled([own = weak_from_this(), peer, connection,
+                                  dialler = self_ < peer ? weak_from_this() : other, to = std::max(self_, peer)] {
+    if (const auto sender = own.lock();
+        sender && sender->channels_.at(peer).connection == connection && sender->is_needless(peer)) {
+      sender->close(peer);
+      return;
+    }
     if (const auto lower = dialler.lock(); lower && lower->is_open(to)) {
       lower->go_round(to);
     }

@@ -78,6 +78,7 @@ class Connections final : public Link<wire::PeerEnvelope>,
   [[nodiscard]] node::AgreedClock::Local local() const { return {machine_.now(), machine_.wall_time()}; }
   [[nodiscard]] bool is_open(ReplicaId peer) const { return channels_.at(peer).outgoing != nullptr; }
   [[nodiscard]] bool is_always_connected(ReplicaId peer) const;
+  [[nodiscard]] bool is_needless(ReplicaId peer) const;
   [[nodiscard]] bool answers(ReplicaId peer) const;
   /// On the open connection.
   [[nodiscard]] bool is_heard(ReplicaId peer) const;

@@ -119,5 +119,22 @@ TEST(FailingHubs, LeaveALoneRefusalItsReason) {
   });
 }
 
+// The first cut leaves connections past the hubs, and the second has them go through a hub's center.
+TEST(Hubs, TakeOverFromALeftoverConnectionThatHasStalled) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    Federation federation(seed, {.centers = 4, .buses = 100, .outages = 12, .sizes = {3, 5, 1}, .hubs = 1});
+    simulation::World& world = federation.world();
+    world.conditions().detours = true;
+    int snapshot = 0;
+    for (const CenterId parted : {hub, CenterId{4}, hub}) {
+      world.partition(federation.membership().replicas_of(CenterId{3}), federation.membership().replicas_of(parted));
+      EXPECT_LT(federation.publish(++snapshot), 5s) << "seed " << seed << ", snapshot " << snapshot;
+      world.run_for(12s);
+      world.heal();
+      world.run_for(2s);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tieline::round::testing

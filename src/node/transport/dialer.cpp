@@ -50,6 +50,10 @@ Dialer::Dialer(asio::io_context& loop, Authentication& authentication, Admission
       lookup_(loop, address()) {
   if (way_ == Way::direct && peer_.center != own_center_) {
     channel_.when_stalled([this] {
+      if (need_() == Need::none) {
+        channel_.close();  // The hubs then serve, where no third may be connected to both ends.
+        return;
+      }
       only_knocks_ ? detours_.report_stall(peer_) : wake_detour();
       detours_.doubt_route(peer_.center);
     });
