@@ -27,6 +27,8 @@ constexpr Duration announcement_gap = 2s;
 /// No work waits for a sibling that stands by.
 constexpr int standby_watched_times_less = 4;
 constexpr int gone_after_patiences = 3;
+/// The word of one may be about its own link.
+constexpr int witnesses_of_distance = 2;
 constexpr Duration lagging_for = 3s;
 constexpr Duration long_pause = 500ms;
 /// See Strain::fitful_share.
@@ -59,7 +61,13 @@ void LatencyEstimate::add(Duration sample) {
 }
 
 Liveness::Liveness(const Context& context, Outbox& outbox)
-    : context_(context), outbox_(outbox), strain_(context.deadline) {
+    : context_(context),
+      outbox_(outbox),
+      strain_(context.deadline),
+      distances_(context, std::bind_front(&Liveness::trusted, this), [this] {
+        // Where all are near, a delay is more likely a wait for a core, perhaps at a hub.
+        return (context_.peers.reaches_far() ? scheduling_allowance : least_patience()) + queueing();
+      }) {
   for (const ReplicaId replica : context.membership.replicas()) {
     peers_[replica];
     round_trips_[replica.center];
@@ -69,6 +77,11 @@ Liveness::Liveness(const Context& context, Outbox& outbox)
 Duration Liveness::least_patience() const {
   const Duration for_load = std::min(std::chrono::round<Duration>(load_ * allowance_per_load), most_allowance);
   return std::max(for_load, strain_.allowance());
+}
+
+// Ticks are only a sample of what waits.
+Duration Liveness::queueing() const {
+  return 2 * (strain_.recent_stall(context_.runtime.now()) + context_.peers.backlog());
 }
 
 Duration Liveness::tick_period() const {
@@ -110,8 +123,12 @@ bool Liveness::trusted(ReplicaId replica) const {
   return !silent(replica) && outbox_.connected(replica);
 }
 
+bool Liveness::prompt(ReplicaId replica) const {
+  return trusted(replica) && !(replica == context_.self ? distant_ : distances_.distant(replica));
+}
+
 bool Liveness::fit(ReplicaId replica) const {
-  return trusted(replica) && (isolated_ || replica == context_.self || !peers_.at(replica).isolated);
+  return prompt(replica) && (isolated_ || replica == context_.self || !peers_.at(replica).isolated);
 }
 
 bool Liveness::is_well_connected(ReplicaId replica) const {
@@ -206,9 +223,8 @@ bool Liveness::surely_away(const Center& center) const {
 
 bool Liveness::is_slow(const Center& center) const {
   const auto replies_late = [this](ReplicaId replica) {
-    const Peer& peer = peers_.at(replica);
-    return outbox_.connected(replica) && peer.last_delay > long_pause &&
-           peer.heard_at > context_.runtime.now() - 2 * peer.last_delay;
+    const Duration delay = distances_.last_delay(replica);
+    return outbox_.connected(replica) && delay > long_pause && heard_at(replica) > context_.runtime.now() - 2 * delay;
   };
   const auto replies = [&](ReplicaId replica) { return trusted(replica) || replies_late(replica); };
   const std::vector<ReplicaId> replicas = context_.membership.replicas_of(center.id);
@@ -284,6 +300,7 @@ void Liveness::send_probe(ReplicaId replica, std::span<const std::uint64_t> nonc
   message.mutable_probe()->mutable_nonces()->Add(nonces.begin(), nonces.end());
   // In a probe the flag says only that this replica has been held up, which is for its siblings alone.
   message.mutable_probe()->set_isolated(replica.center == context_.self.center && is_held_up());
+  message.mutable_probe()->set_distant(distances_.surely_distant(replica));
   for (const auto& [center, loss] : lost_) {
     if (!loss.vouched && replica.center == context_.self.center) {
       message.mutable_probe()->add_centers(raw(center));
@@ -295,7 +312,10 @@ void Liveness::send_probe(ReplicaId replica, std::span<const std::uint64_t> nonc
 
 void Liveness::answer(ReplicaId from, const peer::Probe& probe) {
   peers_.at(from).held_up = probe.isolated();
+  note_opinion(from, probe);
   peer::RoundMessage message;
+  message.mutable_probe_reply()->set_queued_us(std::chrono::ceil<microseconds>(queueing()).count());
+  message.mutable_probe_reply()->set_distant(distances_.surely_distant(from));
   message.mutable_probe_reply()->set_sent_us(probe.sent_us());
   const Duration stalled = outbox_.stalled_since(context_.runtime.now() - context_.deadline);
   message.mutable_probe_reply()->set_stalled_us(std::chrono::ceil<microseconds>(stalled).count());
@@ -374,7 +394,11 @@ void Liveness::look_for_strain(ReplicaId replica, Duration waited) {
 void Liveness::heard(ReplicaId replica) {
   Peer& peer = peers_.at(replica);
   peer.heard_at = context_.runtime.now();
-  if (peer.waiting_since) {
+  if (peer.waiting_since && silent(replica)) {
+    distances_.revived(replica, peer.heard_at - *peer.waiting_since);
+  }
+  // Patience that grew to cover a slow link would have all wait for it.
+  if (peer.waiting_since && !distances_.distant(replica)) {
     look_for_strain(replica, peer.heard_at - *peer.waiting_since);
   }
   const Instant answerable = peer.heard_at - round_trips_.at(replica.center).least;
@@ -515,7 +539,8 @@ void Liveness::report_siblings() {
 // pause. But if a whole center was asked and silent the link may be congested, and then the first reply counts.
 bool Liveness::measures_the_link(ReplicaId replica, Instant sent_at) const {
   const Peer& peer = peers_.at(replica);
-  if (replica == context_.self || sent_at < peer.revived_at || (woke_at_ && sent_at < *woke_at_)) {
+  if (replica == context_.self || sent_at < peer.revived_at || (woke_at_ && sent_at < *woke_at_) ||
+      distances_.distant(replica)) {
     return false;
   }
   const bool in_time = !silent(replica) && context_.runtime.now() - sent_at <= patience(replica.center);
@@ -535,6 +560,40 @@ void Liveness::look_for_loss(CenterId center, Duration waited) {
   }
 }
 
+void Liveness::time_reply(ReplicaId replica, Instant sent_at, Duration queued) {
+  const Distances::Finding finding = distances_.replied(replica, sent_at, queued);
+  if (finding.passing_delay > Duration()) {
+    look_for_strain(replica, finding.passing_delay);
+  }
+  if (finding.is_late) {
+    for (const ReplicaId each : context_.membership.replicas_of(replica.center)) {
+      if (each == replica ? finding.wants_another : each != context_.self && peers_.at(each).probed_at < sent_at) {
+        probe(each, {});
+      }
+    }
+  }
+}
+
+void Liveness::note_opinion(ReplicaId replica, const peer::Probe& probe) {
+  if (std::exchange(peers_.at(replica).finds_us_distant, probe.distant()) != probe.distant()) {
+    in_doubt_.insert(replica);
+    review_own_distance();
+  }
+}
+
+// It cannot see that for itself, since all are equally far from it. Its siblings may not either, if only its links to
+// other centers are slow, and would go on giving it batches.
+void Liveness::review_own_distance() {
+  const auto says_so = [this](ReplicaId each) { return peers_.at(each).finds_us_distant && outbox_.connected(each); };
+  const auto can_stand_in = [this](ReplicaId each) { return outbox_.connected(each) && !peers_.at(each).isolated; };
+  const bool is_distant = std::ranges::count_if(in_doubt_, says_so) >= witnesses_of_distance &&
+                          std::ranges::count_if(outbox_.siblings(), can_stand_in) >= context_.center().majority();
+  if (!std::exchange(distant_, is_distant) && is_distant) {
+    outbox_.count("distant");
+    announce_change_if_due();
+  }
+}
+
 Instant Liveness::replied(ReplicaId replica, const peer::Probe& reply) {
   const Instant sent_at{microseconds(reply.sent_us())};
   if (replica.center != context_.self.center) {
@@ -545,11 +604,12 @@ Instant Liveness::replied(ReplicaId replica, const peer::Probe& reply) {
     const Duration sample = std::clamp(context_.runtime.now() - sent_at, Duration{}, patience(replica.center));
     round_trips_.at(replica.center).add(sample);
   }
-  if (const auto since = peers_.at(replica).waiting_since) {
+  if (const auto since = peers_.at(replica).waiting_since; since && !distances_.surely_distant(replica)) {
     look_for_loss(replica.center, context_.runtime.now() - *since);
   }
   heard(replica);
-  peers_.at(replica).last_delay = context_.runtime.now() - sent_at;
+  time_reply(replica, sent_at, std::clamp<microseconds>(microseconds(reply.queued_us()), {}, 1h));
+  note_opinion(replica, reply);
   peers_.at(replica).isolated = reply.isolated() || reply.parted();
   if (!std::exchange(peers_.at(replica).parted, reply.parted()) && reply.parted()) {
     probe_center(replica.center);
@@ -617,6 +677,7 @@ void Liveness::tick(Duration stalled, Duration idle) {
   strain_.tick(context_.runtime.now(), tick_period(), stalled, idle);
   strain_.allow_for(context_.peers.backlog());  // A probe that has yet to leave cannot be answered.
   review_sluggishness();
+  review_own_distance();
   send_queued_probes();
   if (std::exchange(was_stalled_, stalled > long_pause) && was_stalled_) {
     starved_at_ = context_.runtime.now();
@@ -636,8 +697,7 @@ void Liveness::tick(Duration stalled, Duration idle) {
     review(replica, peer);
   }
   std::erase_if(in_doubt_, [this](ReplicaId replica) {
-    const Peer& peer = peers_.at(replica);
-    return !peer.waiting_since && !peer.isolated && !silent(replica);
+    return !peers_.at(replica).waiting_since && !is_followed_up(replica) && !silent(replica);
   });
   take_stock();
   if (has_said_parted_ && !parted()) {
@@ -689,16 +749,21 @@ bool Liveness::may_be_queued(ReplicaId replica, Instant sent_at) const {
          context_.runtime.now() - sent_at < std::min(4 * patience(replica.center), context_.deadline / 8);
 }
 
+bool Liveness::is_followed_up(ReplicaId replica) const {
+  return peers_.at(replica).isolated || peers_.at(replica).finds_us_distant || distances_.distant(replica);
+}
+
 void Liveness::review(ReplicaId replica, Peer& peer) {
   peer.was_down = peer.was_down || !outbox_.connected(replica);
   if (!peer.waiting_since && !silent(replica)) {
-    if (peer.isolated && context_.runtime.now() - peer.probed_at > stretched(silent_probe_period)) {
+    if (is_followed_up(replica) && context_.runtime.now() - peer.probed_at > stretched(silent_probe_period)) {
       probe(replica, {});
     }
     return;
   }
   const Instant now = context_.runtime.now();
-  const Duration limit = patience(replica.center);
+  const Duration limit =
+      patience(replica.center) + (distances_.surely_distant(replica) ? distances_.last_delay(replica) : Duration());
   if (!silent(replica) && now - *peer.waiting_since > limit / 2) {
     // Should it turn out silent, we will already know which sibling can stand in.
     for (const ReplicaId sibling : context_.membership.replicas_of(replica.center)) {

@@ -10,6 +10,7 @@
 #include <span>
 #include <vector>
 
+#include "messaging/distances.hpp"
 #include "messaging/outbox.hpp"
 #include "messaging/probe_queue.hpp"
 #include "messaging/strain.hpp"
@@ -31,6 +32,8 @@ struct LatencyEstimate {
 class Liveness {
  public:
   Liveness(const Context& context, Outbox& outbox);
+  Liveness(const Liveness&) = delete;
+  Liveness& operator=(const Liveness&) = delete;
 
   /// How long a probe to that center may go unanswered. It follows the measured round trip.
   [[nodiscard]] Duration patience(CenterId center) const;
@@ -47,16 +50,18 @@ class Liveness {
   [[nodiscard]] Duration probe_period(Duration age) const;
   /// Connected, and not silent. A silent replica stays so from one snapshot to the next, until it replies.
   [[nodiscard]] bool trusted(ReplicaId replica) const;
-  /// Trusted, and has not said that it is isolated. One that is isolated itself can do no better, and ignores that.
+  /// Trusted, and not distant (see Distances). This replica is distant if several others say so.
+  [[nodiscard]] bool prompt(ReplicaId replica) const;
+  /// Prompt, and has not said that it is isolated. One that is isolated itself can do no better, and ignores that.
   [[nodiscard]] bool fit(ReplicaId replica) const;
   /// Trusted, and has not said that it is isolated, whether this replica is or not.
   [[nodiscard]] bool is_well_connected(ReplicaId replica) const;
   /// This replica reaches no majority of its own center or of the centers, or none of a center that a sibling reaches.
   /// Or its ledger has stopped for want of a disk. It answers probes, but cannot finish work.
   [[nodiscard]] bool isolated() const { return isolated_; }
-  /// What it replies to probes: it is isolated, or it alone in its center is held up so often that its siblings do its
-  /// work sooner.
-  [[nodiscard]] bool steps_aside() const { return isolated_ || sluggish_; }
+  /// What it replies to probes: it is isolated or distant, or it alone in its center is held up so often that its
+  /// siblings do its work sooner.
+  [[nodiscard]] bool steps_aside() const { return isolated_ || distant_ || sluggish_; }
   /// Of this center: another replica is its one worker, and takes all the batches.
   [[nodiscard]] bool stands_by(ReplicaId replica) const;
   [[nodiscard]] bool stands_by() const { return stands_by(context_.self); }
@@ -139,7 +144,6 @@ class Liveness {
     Instant heard_at = Instant::min();
     Instant revived_at = Instant::min();
     Instant probed_at{};
-    Duration last_delay{};  ///< Of a probe's reply.
     Instant asked_to_vouch_at = Instant::min();
     std::optional<Instant> waiting_since;  ///< The first probe since the last reply.
     std::vector<Instant> following;        ///< When the probes of `follow_siblings` left that may be under way.
@@ -150,6 +154,7 @@ class Liveness {
     bool starting = false;
     bool was_down = false;  ///< It has been disconnected, or starting, since its last reply.
     bool held_up = false;   ///< A sibling, by its own word.
+    bool finds_us_distant = false;
   };
 
   /// Another center, with no trusted replica but an isolated minority.
@@ -169,8 +174,15 @@ class Liveness {
   /// False if it was already.
   bool mark_silent(ReplicaId replica);
   [[nodiscard]] Duration least_patience() const;
+  /// What this replica's own shortage of CPU or bandwidth may add to a round trip.
+  [[nodiscard]] Duration queueing() const;
   [[nodiscard]] bool is_crowded() const { return strain_.floor() > Strain::least_allowance; }
   [[nodiscard]] bool measures_the_link(ReplicaId replica, Instant sent_at) const;
+  /// Only a further probe shows when its trouble, or its opinion of this replica, is over.
+  [[nodiscard]] bool is_followed_up(ReplicaId replica) const;
+  void time_reply(ReplicaId replica, Instant sent_at, Duration queued);
+  void note_opinion(ReplicaId replica, const peer::Probe& probe);
+  void review_own_distance();
   [[nodiscard]] bool lost(const Center& center) const;
   /// For a sibling that has lost that center: whether it has just been heard here. Probes it for the next time.
   bool vouch_for(const Center& center, Instant last_asked_at);
@@ -198,9 +210,10 @@ class Liveness {
   const Context& context_;
   Outbox& outbox_;
   Strain strain_;
+  Distances distances_;
   ProbeQueue queued_probes_;
   boost::container::flat_map<ReplicaId, Peer> peers_;
-  /// All that are awaited, silent or isolated, and some that were. A tick visits no others.
+  /// All that are awaited, silent or followed up, and some that were. A tick visits no others.
   std::set<ReplicaId> in_doubt_;
   boost::container::flat_set<ReplicaId> silent_;
   boost::container::flat_map<CenterId, LatencyEstimate> round_trips_;
@@ -217,6 +230,7 @@ class Liveness {
   bool divides_batches_ = false;
   bool has_said_parted_ = false;
   bool isolated_ = false;
+  bool distant_ = false;
   bool sluggish_ = false;
   Instant last_answered_sent_at_ = Instant::min();  ///< Of the probes to other centers.
   Instant all_watched_at_ = Instant::min();

@@ -1,6 +1,7 @@
 #include "messaging/strain.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace tieline::messaging {
@@ -17,6 +18,7 @@ constexpr int ticks_to_fade = 64;
 constexpr int ticks_until_calm = 100;
 constexpr int fitful_from = 5;
 constexpr int ticks_in_the_share = 12;
+constexpr std::chrono::duration<double> stall_half_life = 500ms;
 
 }  // namespace
 
@@ -41,6 +43,11 @@ void Strain::note_late_replica(Instant now, Duration delay) {
   }
 }
 
+Duration Strain::recent_stall(Instant now) const {
+  return stall_ == Duration() ? stall_
+                              : std::chrono::round<Duration>(stall_ * std::exp2((stalled_at_ - now) / stall_half_life));
+}
+
 void Strain::set_floor(Duration floor) {
   floor_ = std::clamp(floor, least_allowance, most_allowance_);
 }
@@ -49,6 +56,8 @@ void Strain::tick(Instant now, Duration period, Duration stalled, Duration idle)
   allowance_ = std::max(floor_, allowance_ - allowance_ / ticks_to_fade);
   if (stalled > Duration::zero()) {
     note_late_replica(now, stalled);
+    stall_ = std::max(recent_stall(now), stalled);
+    stalled_at_ = now;
   }
   calm_ticks_needed_ = stalled > Duration::zero() ? ticks_until_calm : std::max(calm_ticks_needed_ - 1, 0);
   stall_score_ = std::clamp(stall_score_ + (idle > tick_slack ? 2 : -1), 0, 2 * fitful_from);

@@ -30,6 +30,9 @@ class Strain {
   /// The share of its time that it loses so, over many ticks.
   [[nodiscard]] double fitful_share() const { return fitful_share_; }
 
+  /// Its longest stall, which counts for less as time passes.
+  [[nodiscard]] Duration recent_stall(Instant now) const;
+
   /// The allowance fades no further than this.
   void set_floor(Duration floor);
   [[nodiscard]] Duration floor() const { return floor_; }
@@ -49,6 +52,8 @@ class Strain {
   /// When the first delay of the latest spell ended. All that began before then belong to that spell.
   Instant spell_seen_at_ = Instant::min();
   bool spell_recurs_ = false;
+  Duration stall_{};
+  Instant stalled_at_{};
   std::optional<CenterId> last_late_;
   int calm_ticks_needed_ = 0;
   int stall_score_ = 0;

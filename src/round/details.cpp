@@ -55,7 +55,7 @@ std::vector<ReplicaId> Details::keepers(const peer::Stamp& stamp) const {
   }
   const Center& home = host_.center();
   std::ranges::sort(siblings, {}, [&](ReplicaId sibling) {
-    return std::pair(!host_.liveness.trusted(sibling), (sibling.index + home.replicas - lead_) % home.replicas);
+    return std::pair(!host_.liveness.prompt(sibling), (sibling.index + home.replicas - lead_) % home.replicas);
   });
   siblings.resize(home.majority() - 1);
   return siblings;

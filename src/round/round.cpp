@@ -142,7 +142,7 @@ class ReplicaRounds final : public Rounds {
     return all;
   }
 
-  [[nodiscard]] bool seems_silent(ReplicaId replica) const override { return !site_.liveness.trusted(replica); }
+  [[nodiscard]] bool seems_silent(ReplicaId replica) const override { return !site_.liveness.prompt(replica); }
 
  private:
   /// A replica that has to start again under an amendment cannot do so while its disk is full or hangs. It takes no

@@ -490,7 +490,8 @@ void Work::watch_combiner() {
   const Duration age = now - *begun_at_;
   // With more than this ahead, it neither watches nor combines yet.
   const auto most_ahead = first_watchers + 1 + age / std::min(watcher_joins_after, site_.deadline / 4);
-  int ahead = 0;
+  // One that is distant lets another go first, wherever it stands in the order.
+  int ahead = can_combine(site_.self) ? 0 : 1;
   for (auto next = context_.order.begin(); *next != site_.self && ahead < most_ahead; ++next) {
     ahead += can_combine(*next) ? 1 : 0;
   }

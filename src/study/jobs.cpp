@@ -113,9 +113,16 @@ center::StudyOrder Jobs::as_newest(center::StudyOrder order) const {
 void Jobs::start(center::StudyOrder order, std::function<void(bool)> done) {
   center::SiblingStudyRequest request;
   *request.mutable_keep_order() = *adopt(as_newest(std::move(order)), host_.self.index).study.order;
-  ask_siblings(host_, scope_, request, [this, done = std::move(done)](const std::vector<Result>& replies) {
+  const auto confirm = [this, done = std::move(done)](const std::vector<Result>& replies) {
     done(is_majority(replies.size()));
-  });
+  };
+  // A distant sibling is waited for no more than a paused one.
+  const auto is_enough = [this](const std::vector<Result>& replies) {
+    return is_majority(replies.size()) && std::ranges::all_of(host_.outbox.siblings(), [&](ReplicaId sibling) {
+             return !host_.liveness.prompt(sibling) || std::ranges::count(replies, sibling, &Result::from) > 0;
+           });
+  };
+  ask_siblings(host_, scope_, request, confirm, is_enough);
 }
 
 void Jobs::collect_from(Participant& participant, const peer::Stamp& stamp, center::StudyOrder order) {

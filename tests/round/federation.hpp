@@ -54,6 +54,8 @@ class Federation {
 
   /// As a client would: at one replica after another, until one confirms. Snapshot N has the readings numbered N.
   void submit(int snapshot, CenterId center, Duration measured_ago = {});
+  /// The same, beginning at that replica.
+  void submit_at(int snapshot, ReplicaId first) { send(first, snapshot, {}, inputs_.readings(first.center, snapshot)); }
   /// A second client sends other readings under the same ID, beginning at another replica.
   void submit_rival(int snapshot, CenterId center, grid::Snapshot readings);
   void submit_everywhere(int snapshot);

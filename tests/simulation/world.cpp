@@ -72,6 +72,9 @@ std::vector<Duration> World::route(ReplicaId from, ReplicaId to) {
   }
   for (Duration& delay : delays) {
     delay = (from.center == to.center ? conditions_.within_center : conditions_.between_centers).draw(random_);
+    if (conditions_.extra_delay && from != to) {
+      delay += conditions_.extra_delay(from, to);
+    }
     if (random_.chance(conditions_.late)) {
       count("message late");
       delay += conditions_.lateness.draw(random_);

@@ -41,6 +41,8 @@ struct Conditions {
   Delay lateness{std::chrono::milliseconds(10), std::chrono::seconds(3)};
   Delay within_center{std::chrono::microseconds(50), std::chrono::microseconds(500)};
   Delay between_centers{std::chrono::microseconds(200), std::chrono::milliseconds(2)};
+  /// What the link from one replica to another adds to those. Unset, nothing.
+  std::function<Duration(ReplicaId from, ReplicaId to)> extra_delay;
   Delay sync{std::chrono::microseconds(100), std::chrono::milliseconds(3)};
   Delay compute{std::chrono::microseconds(10), std::chrono::milliseconds(2)};
   /// What each machine has. Messages, timers and computations then queue for it. Unset, nothing ever does.

@@ -4,7 +4,7 @@
 
 A model tester who wrote none of the code checked commit `23b0df18` against [the same promises](record-after-the-first-speed-work.md#the-promises).
 It found no lost confirmed data, no wrong answer, no wrong blame and no crash. **One promise did not hold:** a minority on slow
-links got a snapshot refused. That fault is older than these changes, and is not cured.
+links got a snapshot refused. That fault is older than these changes, and was [cured later](../snapshots/passing-over-a-distant-replica.md).
 
 ## The record
 
