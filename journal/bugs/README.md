@@ -669,6 +669,7 @@
 - [Packets that the machine's own queue dropped stayed in flight for ever](network/dropped-packets-stay-in-flight.md)
 - [HTTP stayed at the old address](network/http-stays-at-the-old-address.md)
 - [The hubs' clocks passed for the federation's](network/hubs-clocks-pass-for-the-federations.md)
+- [A leftover connection kept the hubs out](network/leftover-connection-keeps-the-hubs-out.md)
 - [One malformed message stopped every replica that got it](network/malformed-message-stops-replicas.md)
 - [One cut link stalled every exchange](network/one-cut-link-stalls-every-exchange.md)
 - [A paused hub kept dead replicas in reach](network/paused-hub-keeps-a-dead-center-in-reach.md)

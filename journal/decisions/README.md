@@ -183,7 +183,9 @@
 - [Keeping bulk off the critical path](snapshots/keeping-bulk-off-the-critical-path.md): Which bytes and hops need nobody wait for?
 - [Keeping finished work through failures](snapshots/keeping-finished-work.md): What must siblings know so that a failover, or many in a row, repeats little?
 - [One kind of call for everything in a snapshot](snapshots/one-kind-of-call-for-a-snapshot.md): How does everything that must arrive survive a failed replica?
+- [One snapshot at a time](snapshots/one-snapshot-at-a-time.md): Why were two snapshots of a rush solved side by side, and how do replicas agree on the next without a leader?
 - [Overload that fed itself](snapshots/overload-that-fed-itself.md): Why did a shortage of CPU stop the federation, and which changes ended that?
+- [Passing over a distant replica](snapshots/passing-over-a-distant-replica.md): Why did a minority on slow links cost more than a dead one, and how is a slow link told from a busy machine?
 - [Replicas that are up but cannot work](snapshots/replicas-that-answer-but-cannot-work.md): What does a starting or half cut-off replica cost?
 - [Sharing a study](snapshots/sharing-a-study.md): How does each neighbour get its own results of a study, and add its own changes, while all changes stay at home?
 - [Standing in for an absent center](snapshots/standing-in-for-an-absent-center.md): What answers at the ties of a center that an advisory study does without?

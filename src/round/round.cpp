@@ -218,14 +218,27 @@ class ReplicaRounds final : public Rounds {
     return found != rounds_.end() && found->second.solvable();
   }
 
-  /// The snapshot in hand finishes first. Then the highest that all have announced starts, and overtakes the others.
+  /// A snapshot that some combiner has begun finishes first. Then the highest that all have announced starts, and
+  /// overtakes the others.
   void choose() {
-    const auto next = highest_solvable();
+    const auto begun = std::find_if(rounds_.rbegin(), rounds_.rend(),
+                                    [](const auto& each) { return each.second.solvable() && each.second.under_way(); });
+    // A gatherer is the first to see its snapshot complete, so two combiners that choose at once may differ. The higher
+    // has given up the lower by then, and all follow it while they lose no more than a base case.
+    if (site_.has_many_centers() && has_one_in_hand() && begun != rounds_.rend() && begun->first > in_hand_ &&
+        !rounds_.at(in_hand_).has_base()) {
+      site_.outbox.count("base_case_overtaken");
+      rounds_.at(in_hand_).supersede(Overtaker::in_hand);
+    }
+    const auto next = begun != rounds_.rend() ? begun : highest_solvable();
     if (has_one_in_hand() || next == rounds_.rend()) {
       return;
     }
     in_hand_ = next->first;
     next->second.begin();
+    if (site_.has_many_centers() && rounds_.size() > 1) {
+      next->second.claim_turn();
+    }
     overtake_lower();
   }
 

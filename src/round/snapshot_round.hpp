@@ -30,6 +30,7 @@ class SnapshotRound {
   [[nodiscard]] bool is_awaited() const { return solvable() || (work_ && work_->behind()); }
   [[nodiscard]] const Announcements& announcements() const { return announcements_.announcements(); }
   [[nodiscard]] bool under_way() const { return work_ && work_->under_way(); }
+  [[nodiscard]] bool has_base() const { return work_ && work_->has_base(); }
   [[nodiscard]] Instant deadline() const { return deadline_.at(); }
   [[nodiscard]] Pending pending() const { return deadline_.pending(); }
   /// Gives the finished timeline.
@@ -39,6 +40,7 @@ class SnapshotRound {
   /// As in Work.
   void prepare();
   void begin();
+  void claim_turn() { work_->claim_turn(); }
   void supersede(Overtaker overtaker) { deadline_.supersede(overtaker); }
 
   void serve(const Asked& asked);

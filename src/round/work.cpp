@@ -110,6 +110,14 @@ void Work::begin() {
   }
 }
 
+void Work::claim_turn() {
+  if (combiner_ && !combiner_->standby() && !base_) {
+    peer::RoundMessage message = about(context_.snapshot);
+    *message.mutable_best_base() = *context_.announcements.pin();
+    site_.outbox.broadcast(std::move(message));
+  }
+}
+
 void Work::combine() {
   combine_when_pinned_ = !context_.announcements.pin();
   if ((combiner_ && !combiner_->standby()) || combine_when_pinned_) {
@@ -345,6 +353,9 @@ void Work::adopt(std::shared_ptr<const peer::Base> base) {
 }
 
 void Work::receive(ReplicaId from, const peer::Stamp& best_base) {
+  if (!best_base.pin().empty()) {  // A pin without a base is a combiner's claim.
+    note_under_way();
+  }
   if (better_base(this->best_base(), best_base)) {
     peer::RoundMessage message = about(context_.snapshot);
     *message.mutable_base() = *base_;

@@ -31,6 +31,7 @@ class Work {
   Area& area() { return area_; }
   /// Some combiner has begun.
   [[nodiscard]] bool under_way() const { return state_ != State::waiting; }
+  [[nodiscard]] bool has_base() const { return base_ != nullptr; }
   /// Others are further, and wait for this replica.
   [[nodiscard]] bool behind() const { return !held_.empty() || early_base_ || combine_when_pinned_; }
 
@@ -38,6 +39,9 @@ class Work {
   void prepare();
   /// Makes it this replica's snapshot in hand: it combines it if it is first in order, or else watches who is.
   void begin();
+  /// Tells all if it has just begun the base case. Most would hear of that only with the base, and might begin another
+  /// snapshot meanwhile.
+  void claim_turn();
   void combine();
   /// Goes on with all that waited for the pin.
   void pinned();

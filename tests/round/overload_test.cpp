@@ -338,6 +338,42 @@ TEST_P(LaggingRush, PublishesTheNewest) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LaggingRush, ::testing::Combine(::testing::Range(1, 11), ::testing::Range(1, 4)));
 
+// When 1 is decided, only its gatherer has 3 complete. So one combiner begins 2, and another 3, which gives 2 up.
+TEST(Overload, CombinersThatChooseDifferentSnapshotsSolveOneAtATime) {
+  Federation federation(1, {.centers = 22, .buses = 220, .outages = 22, .ties_per_center = 2});
+  federation.world().conditions().compute = {40ms, 60ms};
+  std::set<std::uint64_t> asked_about;
+  std::vector<Task> held_back;
+  federation.peers().drop_if([&](ReplicaId from, ReplicaId to, const auto& envelope) {
+    const peer::RoundMessage& message = envelope.round();
+    if (message.request().has_question() && federation.counted("published") == 1) {
+      asked_about.insert(message.snapshot());
+    }
+    if (message.snapshot() != 3 || !(message.has_announcements() || message.has_announcement()) ||
+        federation.counted("published") > 0) {
+      return false;
+    }
+    held_back.emplace_back([=, &federation] { federation.peers().inject(from, to, envelope); });
+    return true;
+  });
+  federation.on_first(base_solved.match(), [&](ReplicaId, ReplicaId, const auto&) {
+    federation.submit_everywhere(2);
+    federation.submit_everywhere(3);
+  });
+  federation.on_next_outcome([&] {
+    federation.world().after(10ms, [&] {
+      std::ranges::for_each(held_back, [](const Task& deliver) { deliver(); });
+      federation.submit_everywhere(4);
+    });
+  });
+  federation.submit_everywhere(1);
+  federation.audit(3);
+  federation.audit(4);
+  EXPECT_EQ(federation.outcome(2).incomplete().reason(), peer::REASON_SUPERSEDED);
+  EXPECT_THAT(asked_about, ::testing::IsSubsetOf({2, 3}));
+  EXPECT_GT(federation.counted("base_case_overtaken"), 0);
+}
+
 TEST(Overload, OneCentersStrayIdsLeaveTheLiveSnapshotsTheirTime) {
   constexpr int centers = 22;
   constexpr int strays = 300;

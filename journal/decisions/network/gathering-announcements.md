@@ -54,6 +54,6 @@ Probes fell from 1,917 to 669 with the two together. What remains is one more so
 same moment, and had different snapshots complete, since each has its own gatherer. Both were solved, the hubs filled with probes, and the higher took 2.7 s in place of 0.9.
 
 Letting the higher win once it has a base (`experiments/recovery/higher-base-overtakes.patch`) was worse. Overtakings came in chains, runs published 5 snapshots in place of 7, and
-one of 58 still failed. **This is not cured.** One combiner for a run of IDs, which declines a second snapshot while it has one in hand, was not tried.
+one of 58 still failed. It was [cured later](../snapshots/one-snapshot-at-a-time.md). One combiner for a run of IDs, which declines a second snapshot while it has one in hand, was not tried.
 
 **Tests.** `LaggingRush`, `Restarts.CostFewMessages` and `GatheredAnnouncements`.
