@@ -4,6 +4,7 @@
 #include <Eigen/Eigenvalues>
 #include <Eigen/QR>
 
+#include "solver/algebra/cholesky.hpp"
 #include "solver/algebra/dense.hpp"
 
 namespace tieline::solver {
@@ -44,18 +45,19 @@ RowMajor principal(RowMajor sums, Eigen::Index most) {
   return product(axes.eigenvectors().transpose(), sums);
 }
 
-/// Takes `sums` to coordinates in which `form` is diagonal, and gives that diagonal.
-Eigen::VectorXd diagonalise(const Eigen::MatrixXd& form, RowMajor& sums) {
+/// Takes `sums` to coordinates in which the symmetric part of `matrix` is diagonal, and gives that diagonal.
+Eigen::VectorXd diagonalise(const Matrix& matrix, RowMajor& sums) {
+  const int size = matrix.rows();
+  Matrix both(size, size + static_cast<int>(sums.cols()));
+  Eigen::Map<RowMajor> all(both[0], size, both.columns());
+  all.leftCols(size) = symmetric_part(matrix);
+  all.rightCols(sums.cols()) = sums;
   // It is many times as fast for a large form, and nearly all are definite.
-  if (const Eigen::LLT<Eigen::MatrixXd> definite(form); definite.info() == Eigen::Success) {
-    if (form.rows() < sums.cols()) {
-      sums = product(definite.matrixL().solve(Eigen::MatrixXd::Identity(form.rows(), form.rows())), sums);
-    } else {
-      definite.matrixL().solveInPlace(sums);
-    }
-    return Eigen::VectorXd::Ones(form.rows());
+  if (factor_cholesky(both.view())) {
+    sums = all.rightCols(sums.cols());
+    return Eigen::VectorXd::Ones(size);
   }
-  const Eigen::LDLT<Eigen::MatrixXd> factors(form);
+  const Eigen::LDLT<Eigen::MatrixXd> factors(symmetric_part(matrix));
   sums = factors.transpositionsP() * sums;
   factors.matrixL().solveInPlace(sums);
   return factors.vectorD();
@@ -74,13 +76,13 @@ bool is_positive_definite(const Matrix& matrix) {
   if (!is_finite(matrix)) {
     return false;
   }
-  const Eigen::MatrixXd form = symmetric_part(matrix);
-  return is_nearly_diagonal(form) || Eigen::LLT<Eigen::MatrixXd>(form).info() == Eigen::Success;
+  Eigen::MatrixXd form = symmetric_part(matrix);
+  return is_nearly_diagonal(form) || factor_cholesky({form.data(), matrix.rows(), matrix.rows(), matrix.rows()});
 }
 
 NormalForm normal_form(const Matrix& matrix, const Matrix& sums) {
   RowMajor rows = map_of(sums);
-  const Eigen::VectorXd pivots = diagonalise(symmetric_part(matrix), rows);
+  const Eigen::VectorXd pivots = diagonalise(matrix, rows);
   std::vector<int> positive;
   std::vector<int> negative;
   for (int row = 0; row < matrix.rows(); ++row) {
