@@ -2,10 +2,13 @@
 
 #include <pthread.h>
 
+#include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <mutex>
 #include <new>
+#include <span>
 #include <utility>
 
 #include "node/runtime/block_cache.hpp"
@@ -26,7 +29,7 @@ struct Slab;
 struct Header {
   std::uint16_t bytes_after_slab = 0;  ///< 0 for a large block.
   std::uint16_t size_class = 0;
-  std::uint32_t capacity = 0;
+  std::uint32_t place = 0;  ///< Among the blocks of its slab.
 };
 
 constexpr std::size_t header_bytes = sizeof(Header);
@@ -52,30 +55,44 @@ constexpr std::size_t stride_of(std::size_t size_class) {
 
 constexpr std::size_t size_classes = size_class_of(most_stride_bytes) + 1;
 
-/// Free blocks, each of which holds the address of the next.
-struct Chain {
-  void* first = nullptr;
-  std::uint32_t count = 0;
-
-  void push(void* block) {
-    *static_cast<void**>(block) = std::exchange(first, block);
-    ++count;
-  }
-
-  void* pop() {
-    --count;
-    void* const block = std::exchange(first, *static_cast<void**>(first));
-    __builtin_prefetch(first, 1);
-    return block;
-  }
-};
-
+/// A free block is seldom in the cache, so a list through those would wait for memory at every step.
 struct Slab {
-  std::uint32_t capacity;
-  Chain free;
+  static constexpr std::size_t word_bits = 64;
+
+  explicit Slab(std::size_t size_class);
+
+  [[nodiscard]] void* block_at(std::size_t place) {
+    constexpr std::size_t offset = (sizeof(Slab) + header_bytes + alignment - 1) / alignment * alignment;
+    return reinterpret_cast<std::byte*>(this) + offset + place * stride;
+  }
+
+  void set_free(std::size_t place) {
+    free[place / word_bits] |= std::uint64_t{1} << place % word_bits;
+    ++free_count;
+  }
+
+  /// It must have one.
+  void* take() {
+    auto* const word = std::ranges::find_if(free, [](std::uint64_t bits) { return bits != 0; });
+    --free_count;
+    return block_at((word - free.begin()) * word_bits + std::countr_zero(std::exchange(*word, *word & (*word - 1))));
+  }
+
+  std::uint32_t stride;
+  std::uint32_t capacity = 0;
+  std::uint32_t free_count = 0;
+  std::array<std::uint64_t, slab_bytes / alignment / word_bits> free{};  ///< A bit for each place.
   Slab* previous = nullptr;
   Slab* next = nullptr;
 };
+
+Slab::Slab(std::size_t size_class) : stride(stride_of(size_class)) {
+  const auto* const start = reinterpret_cast<std::byte*>(this);
+  for (auto* block = static_cast<std::byte*>(block_at(0)); block + stride <= start + slab_bytes; block += stride) {
+    header_of(block) = {static_cast<std::uint16_t>(block - start), static_cast<std::uint16_t>(size_class), capacity};
+    set_free(capacity++);
+  }
+}
 
 /// The slabs of one size class that are partly free.
 struct alignas(64) Pool {
@@ -115,51 +132,66 @@ void unlock_pools() {
 
 [[maybe_unused]] const int fork_handlers = pthread_atfork(lock_pools, unlock_pools, unlock_pools);
 
-Chain new_slab(std::size_t size_class) {
-  constexpr std::size_t offset = (sizeof(Slab) + header_bytes + alignment - 1) / alignment * alignment;
-  auto* const memory = static_cast<std::byte*>(take_cached(slab_bytes));
-  if (memory == nullptr) {
-    return {};
-  }
-  const std::size_t stride = stride_of(size_class);
-  auto* const slab = new (memory) Slab{.capacity = static_cast<std::uint32_t>((slab_bytes - offset) / stride)};
-  Chain chain;
-  for (std::size_t place = slab->capacity; place-- > 0;) {
-    void* const block = memory + offset + place * stride;
-    header_of(block) = {static_cast<std::uint16_t>(offset + place * stride), static_cast<std::uint16_t>(size_class),
-                        slab->capacity};
-    chain.push(block);
-  }
-  return chain;
-}
+/// Free blocks of one size class.
+struct Pile {
+  static constexpr std::size_t most_blocks = 64;
 
-Chain take_chain(std::size_t size_class) {
-  Pool& pool = pools[size_class];
-  if (const std::scoped_lock lock(pool.mutex); Slab* const slab = pool.first) {
-    pool.remove(*slab);
-    return std::exchange(slab->free, {});
-  }
-  return new_slab(size_class);
-}
+  std::size_t count = 0;
+  std::array<void*, most_blocks> blocks{};
+};
 
-void give_back(std::size_t size_class, Chain chain) {
+/// How many a thread takes from a pool at once. It holds up to twice that.
+constexpr auto helpings = [] {
+  std::array<std::uint8_t, size_classes> counts{};
+  for (std::size_t size_class = 0; size_class < size_classes; ++size_class) {
+    counts[size_class] = std::min(Pile::most_blocks / 2, slab_bytes / stride_of(size_class));
+  }
+  return counts;
+}();
+
+/// The pile is empty, and stays so only if there is no memory.
+[[gnu::noinline]] void refill(std::size_t size_class, Pile& pile) {
   Pool& pool = pools[size_class];
-  Chain empty_slabs;
   std::unique_lock lock(pool.mutex);
-  while (chain.count > 0) {
-    void* const block = chain.pop();
+  if (pool.first == nullptr) {
+    lock.unlock();
+    void* const memory = take_cached(slab_bytes);
+    if (memory == nullptr) {
+      return;
+    }
+    Slab& slab = *new (memory) Slab(size_class);
+    lock.lock();
+    pool.add(slab);
+  }
+  while (pool.first != nullptr && pile.count < helpings[size_class]) {
+    pile.blocks[pile.count] = pool.first->take();
+    __builtin_prefetch(pile.blocks[pile.count++], 1);
+    if (pool.first->free_count == 0) {
+      pool.remove(*pool.first);
+    }
+  }
+}
+
+/// All but the `kept` that came last.
+[[gnu::noinline]] void give_back(std::size_t size_class, Pile& pile, std::size_t kept) {
+  Pool& pool = pools[size_class];
+  const std::span given = std::span(pile.blocks).first(pile.count - kept);
+  Slab* empty_slabs = nullptr;
+  std::unique_lock lock(pool.mutex);
+  for (void* const block : given) {
     Slab& slab = slab_of(block);
-    slab.free.push(block);
-    if (slab.free.count == 1) {
+    slab.set_free(header_of(block).place);
+    if (slab.free_count == 1) {
       pool.add(slab);
-    } else if (slab.free.count == slab.capacity) {
+    } else if (slab.free_count == slab.capacity) {
       pool.remove(slab);
-      empty_slabs.push(&slab);
+      slab.next = std::exchange(empty_slabs, &slab);
     }
   }
   lock.unlock();
-  while (empty_slabs.count > 0) {
-    free_cached(empty_slabs.pop(), slab_bytes);
+  std::shift_left(pile.blocks.begin(), pile.blocks.begin() + std::exchange(pile.count, kept), std::ssize(given));
+  while (empty_slabs != nullptr) {
+    free_cached(std::exchange(empty_slabs, empty_slabs->next), slab_bytes);
   }
 }
 
@@ -167,7 +199,7 @@ void give_back(std::size_t size_class, Chain chain) {
 struct Hand {
   enum class Life : std::uint8_t { unused, running, ended };
 
-  std::array<Chain, size_classes> chains;
+  std::array<Pile, size_classes> piles;
   Life life = Life::unused;
 };
 
@@ -177,7 +209,7 @@ struct ThreadEnd {
   ~ThreadEnd() {
     hand.life = Hand::Life::ended;
     for (std::size_t size_class = 0; size_class < size_classes; ++size_class) {
-      give_back(size_class, std::exchange(hand.chains[size_class], {}));
+      give_back(size_class, hand.piles[size_class], 0);
     }
   }
 };
@@ -196,7 +228,7 @@ std::size_t& size_of_large(void* block) {
   return static_cast<std::size_t*>(block)[-2];
 }
 
-void* take_large(std::size_t bytes) {
+[[gnu::noinline]] void* take_large(std::size_t bytes) {
   auto* const memory = static_cast<std::byte*>(bytes < PTRDIFF_MAX ? take_cached(bytes + alignment) : nullptr);
   if (memory == nullptr) {
     return nullptr;
@@ -213,11 +245,11 @@ void* take_block(std::size_t bytes) noexcept {
     return take_large(bytes);
   }
   const std::size_t size_class = size_class_of(bytes + header_bytes);
-  Chain& chain = hand.chains[size_class];
-  if (chain.count == 0 && can_hold()) {
-    chain = take_chain(size_class);
+  Pile& pile = hand.piles[size_class];
+  if (pile.count == 0 && can_hold()) {
+    refill(size_class, pile);
   }
-  return chain.count > 0 ? chain.pop() : take_large(bytes);
+  return pile.count > 0 ? pile.blocks[--pile.count] : take_large(bytes);
 }
 
 void free_block(void* block) noexcept {
@@ -229,10 +261,12 @@ void free_block(void* block) noexcept {
     free_cached(static_cast<std::byte*>(block) - alignment, size_of_large(block) + alignment);
     return;
   }
-  Chain& chain = hand.chains[header.size_class];
-  chain.push(block);
-  if (chain.count >= 2 * header.capacity || (hand.life != Hand::Life::running && !can_hold())) {
-    give_back(header.size_class, std::exchange(chain, {}));
+  Pile& pile = hand.piles[header.size_class];
+  pile.blocks[pile.count++] = block;
+  if (hand.life != Hand::Life::running && !can_hold()) {
+    give_back(header.size_class, pile, 0);
+  } else if (const std::size_t helping = helpings[header.size_class]; pile.count == 2 * helping) {
+    give_back(header.size_class, pile, helping);
   }
 }
 
