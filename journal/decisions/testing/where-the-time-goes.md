@@ -206,4 +206,59 @@ These are the last replica's ends of the phases in the median run, in seconds, w
 the cluster's CPU did not follow: its ratio is 0.58, and was 0.56. Its idle share fell from 12% to 5%, with a wider window of batches. More batches in flight may cost in the caches what the lanes saved, but that is a guess.
 
 **What stands in the way.** The outages keep the cores 74 to 95% busy. On four cores the cluster's workers cost what `solve_study` does, so the rest appears only when all 32 cores
-work. That points to memory or shared caches. Nobody has profiled a full, quiet machine, and that comes next.
+work. The next section profiles that.
+
+## A profile of a full machine: `c495293e`
+
+`perf record -e cpu-clock` sampled 32 Zen 5 threads that nothing else used. The host took about a fifth of them away meanwhile, and the machine has no counters of cycles or misses.
+Each column is one run of one snapshot of `faults-65k`. That of `solve_study` is cold, which costs its batches about 7%, and its four threads ran beside a build.
+
+| Sampled CPU-s | `solve_study`, 4 threads | 32 threads | 42 replicas |
+|---|--:|--:|--:|
+| Workers, outside the kernel | 114 | 154 | 160 |
+| … dense products of wide strips | 4.9 | 5.8 | 6.5 |
+| … the lanes' backward solve | 8.3 | 11.8 | 12.1 |
+| … the owners' later sweeps | 5.8 | 7.9 | 6.3 |
+| … sparse elimination, for hard outages and reads | 4.8 | 6.2 | 6.6 |
+| … a sparse solve of one side | 2.9 | 4.2 | 4.8 |
+| … copying | 2.5 | 3.4 | 3.8 |
+| Workers, in the kernel | 7 | 21 | 14 |
+| Protocol, disk and HTTP threads | | | 23, half in the kernel |
+| **In all** | **121** | **175** | **197** |
+
+**There is no gap that belongs to the cluster.** One process on 32 threads costs what the replicas' workers do, function by function. So they repeat little, and fill their lanes as well.
+Nothing spins. The cluster adds its protocol threads, an eighth. The gap had been made of three things:
+
+- The 50 CPU-s that were compared with the cluster's 354 are the batches alone. The 212 hard outages add two thirds as much again, and the 87 solvable ones cost as much as the 121 collapses.
+- With 32 threads, arithmetic in the first-level cache takes 1.2 times as long, and passes over an area 1.3 to 1.5 times. That fits threads that share cores and memory, but no counter shows it.
+- The benchmark's processor is slower, by the 1.7 above. 197 times that is 335.
+
+Clearing new pages took 4 CPU-s of the second snapshot, and 33 of the first. The heap's own code takes 6.
+
+A snapshot of `stitched-62k` took about 9.4 CPU-s at the workers and 3 at the other threads, where `solve_study` takes 6.3 on four. Its 0.8 to 1.25 s were not bound by work on
+these faster cores, which idled or were taken away for two thirds of the outages. In the slowest, 0.23 s came before the outages and 0.11 s after them. On four cores the protocol thread has a flat profile too: writes to
+sockets are a tenth of that thread, and waiting a twelfth. Tiny library functions show with up to 1% each, so it seems to wake with cold caches. Only fewer messages would cure that.
+
+### What was tried on that profile
+
+The machine was busy by then, and like runs differed by a tenth. So a cost is given in samples for each 100 in the lanes' kernels, which did not change. All of `solve_study` is about 300 of those, in the first 14,000 faults.
+The patches are against `c495293e`.
+
+| Change | By itself | Kept |
+|---|---|---|
+| Cholesky's factors by `multiply_add`, with the sides as further columns, in place of Eigen's | 4.3 to 1.6, less what moved into the products: under 1% of all | Yes |
+| Free small blocks in bitmaps and arrays. Three quarters of `take_block` had waited for the next link of a list | In the cluster on `stitched-62k`, 16.7 to 13.4: under 1% of all. Nothing in `solve_study`, whose threads free their own blocks | Yes |
+| A cache of large blocks for each thread (`experiments/heap/a-cache-for-each-thread.patch`) | 6.8 to 5.5, and nothing in the cluster | No |
+| Elimination of two blocks in one vector, or with the next rows fetched ahead (`experiments/linear-algebra/wider-sparse-kernels.patch`) | 4 to 7% slower, with the variant drawn for each row | No |
+| Two sums in a sparse solve's long rows, and fetching further ahead, in the same patch | 9% slower for one side, and up to 11% faster for three | No |
+| The whole program for `x86-64-v3` | 304 for 294: nothing | No |
+| Subnormal numbers flushed to zero | Nothing | No |
+
+These were counted, and not built. The border's rows are 45% of factoring, and a read needs none of them: 0.5%. An outage's impedances could start from the base case's: 0.8%.
+
+**The window of batches.** On four busy cores, with every fourth fault, one federation changed between 2 and 12 batches at a replica with each snapshot. Twelve snapshots of each took 12.9 s and 13.6 s on average, and differed among themselves by 1.6 s.
+Three pairs of whole runs took 39, 37 and 44 CPU-s, and 46, 42 and 41. So a window six times as wide may cost a twentieth, which these runs cannot tell from nothing. `73d8d708` only doubled its upper end, and stays. It was not timed alone on 32 cores.
+
+**Wrong guesses.** I expected replicas to repeat work, and then the sparse kernels to lack wide vectors. Neither wider vectors nor newer instructions gain anything, so the code outside the lanes seems to wait for memory.
+
+**The aims of 0.3 for `faults-65k` and 0.6 for `stitched-62k` stay missed.** No function has over 7% of the time, and tuning has about 1% left in any one of them. Halving the time takes fewer passes over whole areas, above all in the hard outages.
