@@ -54,6 +54,18 @@ the states that only a longer pivoting would find, after its curve from no load 
 | A smaller first vicinity, or one of up to 60% of the area | 2 to 5% of the counted work. Dropped, since I had tuned it partly on a study that was later named for judging |
 | An area tells that its own nose is steep, so that a refusal needs no pivoting | Not built. It takes a new field, and the model's curve is too short to be steep except right at the nose |
 
+## Under failures and distance
+
+All ran on four cores, once each, with the clocks slowed so that those stand for more. That flatters a chain of serial work by the same factor.
+
+| Check | Slowdown | Result |
+|---|--:|---|
+| `bench.overload.distant` on the slow snapshot of `strained-62k`, 40 ms apart: calm, and with each center's busiest replica killed halfway | 7 | 4.0 s both times, and four outages `undetermined` in both |
+| The same at 200 ms, with the largest center's reactive load tripled | 7 | `diverged` after 16 s, with that center as the only suspect |
+| `bench.overload.crowd` on `europe-13k` with a deadline of 10 s: calm, paused, resumed, killed, restarted | 2 | 4.6, 5.0, 4.6, 5.2 and 8.6 s, and one outage `undetermined` in each |
+
+A first run of the last, at a slowdown of 8, showed nothing: the snapshot had ended before the pause came.
+
 ## What remains
 
 - In three fresh studies, 5 of 351, none of 291 and 46 of 434 hard outages take over 12 exchanges. That is 4.7%, where 2% was asked. Most of the 46 are flat turns at a limit, in an area whose neighbours feel it.
