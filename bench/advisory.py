@@ -82,8 +82,9 @@ class Errors:
         print(", ".join(f"{name} {count}" for name, count in self.counts.items()))
 
 
-def with_more_load(file: bytes, factor: float) -> bytes:
-    return re.sub(rb"(?:(?<=,[pq]d,)|(?<=,pg,))\S+", lambda value: b"%.3f" % (factor * float(value[0])), file)
+def with_more_load(file: bytes, factor: float, outputs_too: bool = True) -> bytes:
+    cells = rb"(?:(?<=,[pq]d,)|(?<=,pg,))\S+" if outputs_too else rb"(?<=,[pq]d,)\S+"
+    return re.sub(cells, lambda value: b"%.3f" % (factor * float(value[0])), file)
 
 
 def with_rows(file: bytes, rows: str) -> bytes:
@@ -120,6 +121,9 @@ def measure(federation: Federation, options: argparse.Namespace) -> Errors:
     }
     if options.trip:
         studied[options.trip] = without_largest_unit(studied[options.trip])
+    if options.draws_more:
+        center = options.draws_more
+        studied[center] = with_more_load(studied[center], 1 + options.rise, outputs_too=False)
     publish(1, studied)
     snapshot = 1
     if options.meter_error is not None:
@@ -128,7 +132,8 @@ def measure(federation: Federation, options: argparse.Namespace) -> Errors:
     publication = publish(3, federation.snapshot_files(options.equivalent))
     ties = [{tie["from_center"], tie["to_center"]} for tie in publication.solution["ties"]]
     errors = Errors()
-    for absent in [options.trip] if options.trip else list(federation.centers)[: options.absent]:
+    chosen = options.trip or options.draws_more
+    for absent in [chosen] if chosen else list(federation.centers)[: options.absent]:
         neighbours = Counter(center for ends in ties if absent in ends for center in ends - {absent})
         replica = federation.centers[neighbours.most_common(1)[0][0]][0]
         order = json.dumps({"snapshot": snapshot, "absent": [absent]}).encode()
@@ -152,6 +157,7 @@ def main() -> None:
         "--rise", type=float, default=0, help="the share by which all loads and outputs have risen since"
     )
     parser.add_argument("--trip", metavar="CENTER", help="it alone is absent, and has lost its largest unit since")
+    parser.add_argument("--draws-more", metavar="CENTER", help="it alone is absent, and its loads have risen twice")
     parser.add_argument("--meter-error", type=float, help="the ties are measured, with this relative error")
     options, settings = parser.parse_known_args()
     with TemporaryDirectory() as folder:
