@@ -210,6 +210,7 @@
 ## Testing
 
 - [A continuation as the oracle](testing/a-continuation-as-the-oracle.md): Which root is the connected one, and where does a curve end? *Superseded.*
+- [A member's troubles, checked again](testing/a-members-troubles-checked-again.md): On the code of 0.9.0, do detours, estimates and takeovers do all that was asked of them?
 - [An operator's upgrade to 0.9.0](testing/an-operators-upgrade-to-0.9.0.md): Does the hand-over keep its promises for somebody who follows the manual, and are the replaced tests as strict?
 - [An oracle from limit to limit](testing/an-oracle-from-limit-to-limit.md): How are verdicts judged with none of the solver's rules, and what did the closing run find?
 - [Auditing named models](testing/auditing-named-models.md): How are switches, ladders of limits and schemes audited at random, when the oracle knows none of them?

@@ -31,6 +31,17 @@ On 62,000 buses the same rise, with three centers absent in turn, left tie flows
 measurements. With `--trip area-1`, which takes its largest unit, the ties were up to 85 MW off, 124 of 239 violations were missed and 311 were false.
 With measurements that is 0.8 MW, none and 17. Each figure is from one run.
 
+The rise is a gentle test there, since the absent center's outputs rise with its loads. With five centers in turn, 46 of 2,393 violations were not listed,
+and 37 with measurements. But none of those 37 is over 0.05% beyond its limit. `--draws-more` raises the absent center's loads by another 4%, so that its ties must change:
+
+| 62,000 buses, violations not listed | Of | Not measured | Measured |
+|---|--:|--:|--:|
+| Without `area-1` | 129 | 18 | 1 |
+| Without `area-3` | 53 | 0 | 0 |
+| Without `area-5` | 2,132 | 202 | 9 |
+
+Without `area-3`, the measurements leave 2,667 of 2,681 outages `undetermined`, against 137. Their violations are still listed. That was not traced.
+
 **Time.** With one of those 14 centers dead and all on three cores, every center had its estimate 5.5 s after the first submission. A solution took 3.2 s.
 That run had no measurements. A fit adds three base cases, which we did not time.
 

@@ -46,4 +46,22 @@ seeds). Holding back only the order while hubs fail or cores are short left 4.8 
 the database that the next submission must sync. So each center's is saved by the three centers that follow it in the list, 250 ms after a
 solution. All others still save that of a center once it is absent. An equivalent from before the latest solution is not used.
 
+**How soon.** With a silent feed, `stitched-62k`'s estimate came after 7 to 9 s on four cores, against an aim of 8. Two things were waste.
+The half second before the first turn, which lets submissions be confirmed, came on top of the 2.5 s. And a sixth of the estimate's CPU went into reading
+packed states: each read skipped sixty others of its chunk. A group now remembers where they begin. The first gains its 0.5 s in the simulator. On real processes we timed only both together.
+
+| `bench.operators_waits`, four cores, s | Before | Now |
+|---|---|---|
+| Silent | 7.0, 7.1, 7.7 | 6.5, 6.3, 6.5 |
+| Silent, alternately, on a busier machine | 8.0, 8.1, 8.0, 7.9 | 7.7, 6.9, 7.5, 7.5 |
+| Down | | 4.6, 4.1, 4.0 |
+| Down, and all others restarted | | 4.7, 4.3, 4.8 |
+| A stale state estimate | | 4.2, 4.1, 4.0 |
+| Wild: all of a center's loads twenty times too large | | 12.0, 13.5, 13.2 |
+
+**Wild readings miss the aim.** The estimate follows the refusal by 4 s, and the refusal waits for every search of the base case. Five kinds of wild loads were refused after 3.3 to 7.5 s,
+and had their estimates after 7.6 to 12.1 s, with all 14 centers on four cores. The suspect could be guessed from the first exchange. But an estimate that began then would
+take the cores from a solution that may still come, and that is likeliest in a real emergency. We did not build it.
+
 **Test.** `tests/study/troubled_member_test.cpp` strikes with eight troubles in drawn orders, beside a crash in another center.
+`history/troubles.py` strikes real processes with a silent, a bad and an early feed, and with a restart beside a dark center.
