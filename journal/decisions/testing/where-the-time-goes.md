@@ -252,6 +252,7 @@ The patches are against `c495293e`.
 | Elimination of two blocks in one vector, or with the next rows fetched ahead (`experiments/linear-algebra/wider-sparse-kernels.patch`) | 4 to 7% slower, with the variant drawn for each row | No |
 | Two sums in a sparse solve's long rows, and fetching further ahead, in the same patch | 9% slower for one side, and up to 11% faster for three | No |
 | The whole program for `x86-64-v3` | 304 for 294: nothing | No |
+| Optimising at link time | 289 and 309 outside the kernel, for 294 and 296: nothing. Optimising by a profile was not tried | No |
 | Subnormal numbers flushed to zero | Nothing | No |
 
 These were counted, and not built. The border's rows are 45% of factoring, and a read needs none of them: 0.5%. An outage's impedances could start from the base case's: 0.8%.
