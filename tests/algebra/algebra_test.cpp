@@ -6,7 +6,6 @@
 
 #include "solver/algebra/bordered_lu.hpp"
 #include "solver/algebra/boundary_system.hpp"
-#include "solver/algebra/cholesky.hpp"
 #include "solver/algebra/dense.hpp"
 #include "solver/algebra/elimination_tree.hpp"
 #include "solver/algebra/quadratic_form.hpp"
@@ -86,34 +85,6 @@ TEST(AQuadraticForm, IsPositiveUpToItsEdgeAtAnyScale) {
       EXPECT_EQ(is_positive_definite(form), share < 1) << size << ", " << share;
       form[0][0] = -1;
       EXPECT_FALSE(is_positive_definite(form));
-    }
-  }
-}
-
-// The sizes end within, at and after a band of rows.
-TEST(Cholesky, SolvesForTheSidesAndSeesANegativePivotInAnyBand) {
-  std::mt19937 random(5);
-  for (const int size : {1, 15, 16, 100}) {
-    Matrix lower = random_matrix(size, size, random);
-    Matrix upper_and_solutions = random_matrix(size, size + 7, random);
-    for (int row = 0; row < size; ++row) {
-      std::fill(lower[row] + row, lower[row + 1], 0);
-      lower[row][row] = 10;
-      for (int column = 0; column < size; ++column) {
-        upper_and_solutions[column][row] = lower[row][column];
-      }
-    }
-    Matrix given(size, size + 7);
-    multiply_add(given.view(), 1, lower.view(), upper_and_solutions.view());
-    Matrix solved = given;
-    ASSERT_TRUE(factor_cholesky(solved.view()));
-    for (int row = 0; row < size; ++row) {
-      for (int column = size; column < given.columns(); ++column) {
-        EXPECT_NEAR(solved[row][column], upper_and_solutions[row][column], 1e-12);
-      }
-      Matrix indefinite = given;
-      indefinite[row][row] -= 100.001;
-      EXPECT_FALSE(factor_cholesky(indefinite.view())) << size << ", " << row;
     }
   }
 }

@@ -246,7 +246,7 @@ The patches are against `c495293e`.
 
 | Change | By itself | Kept |
 |---|---|---|
-| Cholesky's factors by `multiply_add`, with the sides as further columns, in place of Eigen's | 4.3 to 1.6, less what moved into the products: under 1% of all | Yes |
+| Cholesky's factors by `multiply_add`, with the sides as further columns, in place of Eigen's (`experiments/linear-algebra/own-cholesky.patch`) | 4.3 to 1.6, less what moved into the products: under 1% of all | No. It landed, and was taken out: that is too little for a numerical kernel of our own in a guard |
 | Free small blocks in bitmaps and arrays. Three quarters of `take_block` had waited for the next link of a list | In the cluster on `stitched-62k`, 16.7 to 13.4: under 1% of all. Nothing in `solve_study`, whose threads free their own blocks | Yes |
 | A cache of large blocks for each thread (`experiments/heap/a-cache-for-each-thread.patch`) | 6.8 to 5.5, and nothing in the cluster | No |
 | Elimination of two blocks in one vector, or with the next rows fetched ahead (`experiments/linear-algebra/wider-sparse-kernels.patch`) | 4 to 7% slower, with the variant drawn for each row | No |

@@ -4,7 +4,6 @@
 #include <Eigen/Eigenvalues>
 #include <Eigen/QR>
 
-#include "solver/algebra/cholesky.hpp"
 #include "solver/algebra/dense.hpp"
 
 namespace tieline::solver {
@@ -45,19 +44,18 @@ RowMajor principal(RowMajor sums, Eigen::Index most) {
   return product(axes.eigenvectors().transpose(), sums);
 }
 
-/// Takes `sums` to coordinates in which the symmetric part of `matrix` is diagonal, and gives that diagonal.
-Eigen::VectorXd diagonalise(const Matrix& matrix, RowMajor& sums) {
-  const int size = matrix.rows();
-  Matrix both(size, size + static_cast<int>(sums.cols()));
-  Eigen::Map<RowMajor> all(both[0], size, both.columns());
-  all.leftCols(size) = symmetric_part(matrix);
-  all.rightCols(sums.cols()) = sums;
+/// Takes `sums` to coordinates in which `form` is diagonal, and gives that diagonal.
+Eigen::VectorXd diagonalise(const Eigen::MatrixXd& form, RowMajor& sums) {
   // It is many times as fast for a large form, and nearly all are definite.
-  if (factor_cholesky(both.view())) {
-    sums = all.rightCols(sums.cols());
-    return Eigen::VectorXd::Ones(size);
+  if (const Eigen::LLT<Eigen::MatrixXd> definite(form); definite.info() == Eigen::Success) {
+    if (form.rows() < sums.cols()) {
+      sums = product(definite.matrixL().solve(Eigen::MatrixXd::Identity(form.rows(), form.rows())), sums);
+    } else {
+      definite.matrixL().solveInPlace(sums);
+    }
+    return Eigen::VectorXd::Ones(form.rows());
   }
-  const Eigen::LDLT<Eigen::MatrixXd> factors(symmetric_part(matrix));
+  const Eigen::LDLT<Eigen::MatrixXd> factors(form);
   sums = factors.transpositionsP() * sums;
   factors.matrixL().solveInPlace(sums);
   return factors.vectorD();
@@ -76,13 +74,13 @@ bool is_positive_definite(const Matrix& matrix) {
   if (!is_finite(matrix)) {
     return false;
   }
-  Eigen::MatrixXd form = symmetric_part(matrix);
-  return is_nearly_diagonal(form) || factor_cholesky({form.data(), matrix.rows(), matrix.rows(), matrix.rows()});
+  const Eigen::MatrixXd form = symmetric_part(matrix);
+  return is_nearly_diagonal(form) || Eigen::LLT<Eigen::MatrixXd>(form).info() == Eigen::Success;
 }
 
 NormalForm normal_form(const Matrix& matrix, const Matrix& sums) {
   RowMajor rows = map_of(sums);
-  const Eigen::VectorXd pivots = diagonalise(matrix, rows);
+  const Eigen::VectorXd pivots = diagonalise(symmetric_part(matrix), rows);
   std::vector<int> positive;
   std::vector<int> negative;
   for (int row = 0; row < matrix.rows(); ++row) {
