@@ -186,6 +186,7 @@
 - [One snapshot at a time](snapshots/one-snapshot-at-a-time.md): Why were two snapshots of a rush solved side by side, and how do replicas agree on the next without a leader?
 - [Overload that fed itself](snapshots/overload-that-fed-itself.md): Why did a shortage of CPU stop the federation, and which changes ended that?
 - [Passing over a distant replica](snapshots/passing-over-a-distant-replica.md): Why did a minority on slow links cost more than a dead one, and how is a slow link told from a busy machine?
+- [Rehearsing a plan](snapshots/rehearsing-a-plan.md): How does a plan for a deep voltage pocket need one study of the whole network, and not five?
 - [Replicas that are up but cannot work](snapshots/replicas-that-answer-but-cannot-work.md): What does a starting or half cut-off replica cost?
 - [Sharing a study](snapshots/sharing-a-study.md): How does each neighbour get its own results of a study, and add its own changes, while all changes stay at home?
 - [Standing in for an absent center](snapshots/standing-in-for-an-absent-center.md): What answers at the ties of a center that an advisory study does without?

@@ -88,6 +88,10 @@ Each row is one run of about 450 reads, beside other work at idle priority.
 We guessed that the first read of a solution waits behind the batches. The higher urgency gained nothing, so it is only in `experiments/urgent-live-list`.
 One read in a run still passes 0.2 s. Its 0.07 s of work on two sevenths of a core would explain that, but we did not trace it, nor why the first row has none.
 
+A later trace of the largest area's passes bore that out. The slow one is the first after a solution: 0.05 to 0.06 s of CPU, which took 0.15 to 0.21 s among 14 solving centers on four cores. No step
+waited in a queue for over 0.006 s. In that run the slowest of 476 reads took 0.208 s. With the reader's center on one of the four cores by itself, where it also solved, the slowest of 438 took 0.164 s.
+All of `src/api` had 0.14% of that first run's samples.
+
 Unasked, only a center's first replica reads the solution, three seconds after it and between solves.
 
 ## Warnings
@@ -101,8 +105,15 @@ limit. CPU-seconds of the batches in `solve_study`, with `--warning-percent` 100
 | `stitched-62k` | 7.80 | 7.66 |
 | `faults-65k`, 5,000 outages, twice | 13.03, 13.87 | 11.86, 13.56 |
 | `west-10k`, 4,000 outages | 9.97 | 9.08 |
+| `faults-65k`, the whole list and the whole program, three times | 106.1, 107.3, 109.0 | 104.3, 107.1, 110.9 |
 
 The cost is lost in the noise, which is about 10%. The verdicts are the same.
+
+## On the screen
+
+Chromium showed the Texas RAW file, and ENTSO-E's SmallGrid and RealGrid, at 1920 by 990 and 1366 by 678 pixels. At least 17 rows fitted, or all, and no UUID was on the page.
+Looking found two faults that the test of the layout had passed. At 1366 pixels a pocket read "bus 6…" beside an empty column of remarks, which now is narrow while it is empty. And the lists
+of outages below scrolled sideways with long CGMES names, so they now wrap.
 
 ## The console's move to a sibling
 

@@ -46,7 +46,7 @@ the best and does nothing, and one search raised it in all eight trials for no g
 ## Left
 
 - A voltage in a deep pocket takes up to five trials, since the forecast does not see other plants reach their limits. A nonlinear solve of the own area against the others' tangents would
-  see that with no round trip. It would cost about 0.2 s at 20,000 buses by estimate, against 0.8 s for a trial there.
+  see that with no round trip. It would cost about 0.2 s at 20,000 buses by estimate, against 0.8 s for a trial there. It was [built later](rehearsing-a-plan.md).
 - A unit stops sharing the slack at a `pg` of 0. Where the slack is large, that jump can defeat the search: 3 of the random ones used all eight trials.
 - Each trial solves the base case again from the last solution, not from the trial before. So its result is that of the same study asked for by hand.
 
