@@ -253,6 +253,7 @@
 - [The closing audit of 0.8.0](testing/the-closing-audit-of-0.8.0.md): Does the oracle fault any verdict of the mended solver, on networks that it was not tuned to?
 - [The closing audit of 0.7.0](testing/the-closing-audit.md): Does the oracle fault any verdict on networks that no version of the solver was tuned to?
 - [The last record of 0.8.0](testing/the-last-record-of-0.8.0.md): After the last fix, does what clients send and get back under faults keep the promises?
+- [The last record of 0.9.0](testing/the-last-record-of-0.9.0.md): With delegates, takeovers, an upgrade, acknowledgements and shared studies in it, does a record under faults fit the promises?
 - [Timing beside a twin](testing/timing-beside-a-twin.md): How can a test of real processes show that a fault costs no time, on a machine whose load changes?
 - [Trying reliefs and shared studies](testing/trying-reliefs-and-shared-studies.md): Do factors, plans and chains keep the manual's promises, also under faults, and are that day's changed tests as strict?
 - [Trying takeovers, estimates and a shift](testing/trying-takeovers-estimates-and-a-shift.md): Do the backup site, the estimates and the list of constraints keep the manual's promises, for one who wrote none of them?
