@@ -67,9 +67,10 @@ def test_a_margin_is_not_that_of_a_turn_on_the_way_back(program):
     audit(program, "--random", 993040074, 1, *options, least_solved=1)
 
 
-def test_a_base_case_is_solved_in_which_only_a_small_plant_holds_a_voltage(program):
+@pytest.mark.parametrize("seed", [1090140637, 1005140040])
+def test_a_base_case_is_solved_in_which_only_a_small_plant_holds_a_voltage(program, seed):
     options = "--outages", 0, "--narrow-ranges", "--padded", *WORKING_PLANTS
-    audit(program, "--random", 1090140637, 1, *options, least_solved=1)
+    audit(program, "--random", seed, 1, *options, least_solved=1)
 
 
 @pytest.mark.parametrize(
@@ -118,3 +119,9 @@ def test_weak_feeders_on_a_public_case(program, case):
 def test_three_narrow_turns_in_a_row_are_no_collapse_in_a_large_network(program):
     options = "--grafts", 1090220035, 1, "--only", "feeder-tower-2"
     audit(program, PUBLIC_CASES / "case_ACTIVSg2000.m", *options, least_solved=2)
+
+
+@open_bug("unbroken-curve-is-not-connected")
+def test_a_padded_curve_between_two_legal_states_is_connected(program):
+    case = KEPT / "two-legal-states-at-normal-voltages/36870.m"
+    audit(program, "--kept", case, "--only", "branch-13", "--padded", least_solved=2)

@@ -97,7 +97,8 @@ Task<double> lack_at(Coordinator& coordinator, CheckedPoint here) {
     }
     here = co_await coordinator.step_in_lockstep(here.point, 1, whole);
   }
-  co_return lack_pu;
+  // A trial that is asked this has led to no root, so if it seems to lack nothing, it shows nothing.
+  co_return lack_pu < interior_tolerance_pu ? std::numeric_limits<double>::infinity() : lack_pu;
 }
 
 /// Headroom comes first. Sound roots lie above each other at every node, so the highest is the same wherever the
