@@ -38,8 +38,14 @@ They do show the tie flows for more of an area's plants than before, and `proto/
 
 - The ties' mismatch as the lack. It is 0 when the plant is another area's, since that area's interior bears it.
 - The lack after one step. A plant that holds its voltage nearby takes it up, and passes its own limit only in the next. Both measures gave false minima, and two of the three roots became collapses.
+- Believing a lack of 0. A trial that led to no root showed one in base case 1005140040, and drew all later rounds away from the root. Such a trial is now passed over.
 - **Trusting the rounds among 201 plants.** Twelve then span 0.002 pu, a false minimum ended the search, and 1090160061 `generator-1` became a false collapse.
   So among over 200 plants the rounds only find roots, and the doubts stay. They also stay if the way round was still coming forward at the end of its second budget.
+
+## Cost
+
+Only outages and base cases in which a small plant can hold the whole island take more rounds, of about twenty exchanges each. With the other cures of this audit, three snapshots each of `strained-62k` and `stitched-62k`
+and one of `members-120` have the verdicts and the exchanges of `c495293e`.
 
 ## What is not shown
 

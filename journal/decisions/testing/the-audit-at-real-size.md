@@ -132,3 +132,44 @@ The ranges were run again on `c495293e`, which has that cure: no fault in 225,23
 `python3 -m bench.solver_audit RUN FOLDER` runs every sort at the size that was asked for. A sort's first seed is 1,000,000,000, plus a million for each `RUN`,
 plus 20,000 for each sort before it. **The seeds of this run are those of `RUN` 5, from 1,005,000,000.** If a find is cured, its sort takes `RUN` 6, and then 7.
 The final commit takes `RUN` 10. This was committed before any of them ran. `RUN` 90 and above are for trials.
+
+**A trial on `RUN` 90,** with the solver of `c495293e`, had six faults in the sorts that it finished. It ran all but the padded small networks, one host and the kept cases.
+
+| Find | Outcome |
+|---|---|
+| Graft 1090220035: a false collapse | [Cured](../../bugs/hard-outages/three-narrow-turns-in-a-row.md) |
+| 33 plants, 1090140637: a base case refused | [Cured](../hard-outages/trying-the-small-plants.md) |
+| 201 plants, 1090160179: `connected`, 2.2e-4 pu from the curve's end | [Cured](../../bugs/hard-outages/link-rests-on-a-small-plant.md) |
+| 201 plants, 1090160090 and 1090160145: the right state, not `connected` | [Open](../../bugs/hard-outages/unbroken-curve-is-not-connected.md) |
+| Narrow, 1090020516: a last state off the curve | The oracle's fault. Its curve had leapt to a setpoint at a share of 0, and it no longer counted the base case as a part of it |
+
+**`RUN` 5** had those cures. The last column is 0.8.0 on the same seeds, unpadded. Where it is marked, both shares are of the lines of `--verdicts`, which count the outages of unsolved islands too.
+
+| Sort | Networks | Cases | Faults | `undetermined` | 0.8.0 |
+|---|--:|--:|--:|--:|--:|
+| Small | 10,000 | 690,966 | 0 | 0.18% | Lines of the first 1,000: 1.41%, now 1.42% |
+| Narrow ranges | 1,000 | 8,131 | 2 | 0.18% | 0.16% |
+| Feeders | 1,000 | 20,863 | 1 | 0.57% | 0.57% |
+| Named | 1,000 | 172,375 | 0 | 2.59% | Not run |
+| Small, padded | 500 | 34,602 | 0 | 0.17% | Lines: 1.16%, now 1.17% |
+| Narrow, padded | 250 | 2,139 | 0 | 0.61% | 0.47% |
+| Feeders, padded | 250 | 5,074 | 0 | **2.11%** | 0.45% |
+| Narrow, with 33 working plants | 1,000 | 9,041 | 1 | 0.11% | 0.26% |
+| 40 members, in 44 to 80 buses | 200 | 33,844 | 0 | 0.06% | Not run |
+| Grafts | 200 | 4,800 | 0 | 0.46% | Not run |
+
+| Find | Outcome |
+|---|---|
+| Narrow, 1005020776: `connected` past a turn, on the fast path | [Cured](../../bugs/fast-path/a-neighbours-last-plant-touches-a-limit.md) |
+| Narrow, 1005020599: a root missed | The audit's fault. Parts of 50.88 and 50.81 MW are near equals, and its search of all limit states allowed only the first |
+| Feeders, 1005040099: a base case refused | [Open](../../bugs/base-case/root-past-a-right-angle-is-refused.md) |
+| 33 plants, 1005140040: a base case refused | [Cured](../hard-outages/trying-the-small-plants.md) |
+
+**`RUN` 6,** after those cures, had no fault in 8,731 cases of narrow ranges (0.21% `undetermined`) or in 8,851 with 33 plants (0.15%).
+
+- Of the padded feeders' 107 `undetermined`, 77 were shortfalls unpadded. As in run 1, the last real unit is lost and a padded plant runs on, so it is another problem. Without them the share is 0.59%.
+- Of the grafts' 22, 15 are in network 1005200027, and the oracle solves those. That was not traced.
+- `undetermined` is 0.10% on `strained-62k` and 0 on `stitched-62k`, over three snapshots.
+- **201 plants were not run again** for lack of CPU time. The trial had 1.44% `undetermined`, and the doubts that cause most of that still stand among so many.
+- **The padded kept cases were run only in part,** about 100 of 268, and a few were given up after 60 s. One fault showed, which `c495293e` has too: 36870, `branch-13`, has the right state
+  but is not `connected`. It is open, and was not traced.
