@@ -45,3 +45,6 @@ A lead that had seen delays waited up to a second for a silent sibling's batches
 So it ends when cores are idle instead, which is when the wait costs time. That was not timed by itself. `Round.StrainedMachineBeginsBatchesAgainOnceItsCoresAreIdle` shows it.
 
 Second copies of long hard outages were not built, so nothing bounds the loss below the longest one's own time. Nor is a batch checkpointed before its fast path has ended.
+
+At `c868fbb2`, on four cores of a busy machine, calm snapshots took 32.5 to 37.7 s, and the two that set the median 37.2. A pause at 6 s made it 46.3, a kill at 19 s 36.8, and a pause at 31 s 38.9, in one run each.
+So the early pause added 24%, and **the aim of a fifth is missed there.** It was not traced. [Passing over distant replicas](passing-over-a-distant-replica.md) does not act on one machine.

@@ -32,6 +32,24 @@ That also has a sibling conduct its clients' studies. The slowest snapshots that
 
 With real processes, the recorder's load and 400 ms, 11 snapshots under the fault took 0.3 to 2.2 s, and none was refused. With no fault they took 1.0 to 3.2 s.
 
+A model tester then ran 13 kinds of slow minority for four minutes, before and after. Refusals fell from 3 to 0, and the slowest snapshot from 6.1 to 3.6 s, against 2.6 s with no fault.
+
+## Studies gain little under load
+
+In that run 49 of 185 studies with 40 s ended `late`, against 43 before the cure, and 7 of 93 with no fault. Studies compute only between snapshots, which were 0.4 s apart on four busy cores,
+so their queue was already full. With no snapshots a study took 1.2 s, with the fault or without, and 1.9 s if it was ordered at a slow replica. **The queue is not cured.** The simulator shows what the fault adds, with that gap, a study each second, and three spells of 11 s:
+
+| Of 46 studies: median, p90, in s; attempts begun again | As it is | A distant replica hands its studies on |
+|---|---|---|
+| No fault | 2.1, 2.8; 0 | The same |
+| The minority paused | 2.6, 3.0; 0 | The same |
+| 400 ms to everybody | 3.2, 6.1; 21 | 4.4, 6.5; 35 |
+| Only to other centers | 3.3, 4.7; 14 | 2.5, 4.4; 1 |
+| Only to siblings | 2.6, 4.5; 7 | 3.0, 4.3; 0 |
+
+None was `late` there. A slow conductor goes on beside the sibling that has taken over, which was my guess for the further attempts. Ending its attempt
+(`experiments/recovery/distant-conductor-hands-on.patch`) removed them in two scenes and added some in the third, in one run each. Why was not traced, and it was left out.
+
 ## What failed
 
 **Overload looked like distance.** Three overload tests failed: at an eighth of a core the busy replica trails its idle siblings, its work moved, and messages doubled, from 5,500 to 11,000.
@@ -47,4 +65,4 @@ A reply now says how long its sender has lately stalled or queued, and both ends
 
 - Under 80 ms, or half the majority's round trip, nothing moves. With 60 ms a snapshot took up to 2 s.
 - A client of the slow replica itself waits for its round trips, and from 2 s gets 503.
-- Under the recorder's load on four busy cores, studies wait up to 40 s with no fault at all, since they compute only between snapshots. Two of 51 were `late` in the run with the fault, and none of 61 without.
+- A center whose replicas share one machine is not judged while all peers are near. So a pause there costs what it did.
