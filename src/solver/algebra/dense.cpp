@@ -9,6 +9,7 @@
 #include "base/check.hpp"
 #include "base/spare_threads.hpp"
 #include "solver/algebra/column_product.hpp"
+#include "solver/algebra/wide_loops.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -122,7 +123,7 @@ void factor_panel(View<double> matrix, int first, int count, std::vector<int>& p
 /// Factors `count` columns from `first` on, which have had the updates of all earlier columns.
 void factor_columns(View<double> matrix, int first, int count, std::vector<int>& pivots) {
   if (count <= small) {
-    factor_panel(matrix, first, count, pivots);
+    run_wide([&] { factor_panel(matrix, first, count, pivots); });
     return;
   }
   const int head = half_of(count);

@@ -20,6 +20,8 @@ struct Products {
   static constexpr int line = 64 / sizeof(Value);
   using Tag = hn::CappedTag<Value, line>;
   static constexpr int lanes = hn::MaxLanes(Tag{});
+  /// A part of a vector is read or written as fast as a whole one, and nothing beyond it is touched.
+  static constexpr bool has_masks = lanes == line && HWY_MEM_OPS_MIGHT_FAULT == 0;
   /// A tile's sums and a row of its strip fill the registers. With six rows of the widest vectors, GCC spills some.
   static constexpr int tile_rows = lanes == line ? 5 : 6;
   static constexpr int most_vectors = lanes == line ? 4 : 2;
@@ -28,6 +30,9 @@ struct Products {
   /// With a narrow b, reading a is all the work, and memory gives whole rows fastest.
   static constexpr int narrow_depth = 1024;
   static constexpr int narrow_vectors = 2;
+  /// A b is turned if it has at most so many columns, and a vector of rows for each: lanes must be summed in the end.
+  static constexpr int most_turned_columns = std::min(4, lanes);
+  static constexpr int turned_stride = narrow_depth + line;
   /// With a low a, the same holds for b. The processor follows this many of its rows at once.
   static constexpr int shallow_depth = 16;
 
@@ -56,6 +61,10 @@ struct Products {
       Value* target = c[i / Vectors] + i % Vectors * lanes;
       if (i % Vectors < Vectors - 1 || spare == 0) {
         hn::StoreU(hn::MulAdd(hn::Set(Tag{}, scale), sums[i], hn::LoadU(Tag{}, target)), Tag{}, target);
+      } else if constexpr (has_masks) {
+        const auto inside = hn::FirstN(Tag{}, lanes - spare);
+        hn::BlendedStore(hn::MulAdd(hn::Set(Tag{}, scale), sums[i], hn::MaskedLoad(inside, Tag{}, target)), inside,
+                         Tag{}, target);
       } else {
         HWY_ALIGN Value last[lanes];
         hn::Store(sums[i], Tag{}, last);
@@ -80,16 +89,23 @@ struct Products {
     for (int k = 0; k < b.rows; ++k) {
       if (b.columns == width) {
         hwy::CopyBytes<sizeof(Value) * width>(b[k], strip + k * width);
+      } else if constexpr (has_masks) {
+#pragma GCC unroll 4
+        for (int first = 0; first < width; first += lanes) {
+          hn::Store(hn::MaskedLoad(hn::FirstN(Tag{}, std::min(lanes, b.columns - first)), Tag{}, b[k] + first), Tag{},
+                    strip + k * width + first);
+        }
       } else {
         hn::Store(hn::Zero(Tag{}), Tag{}, strip + (k + 1) * width - lanes);
         std::copy_n(b[k], b.columns, strip + k * width);
       }
     }
+    // Fewer than eight sums would wait for each other.
+    constexpr int rows = Vectors == 1 ? 8 : tile_rows;
     int row = 0;
-    for (; row + tile_rows <= c.rows; row += tile_rows) {
-      const Value* next = row + tile_rows + 8 <= a.rows ? a[row + tile_rows] : nullptr;
-      add_tile<tile_rows, Vectors>(c.part(row, 0, tile_rows, c.columns), scale, a.part(row, 0, tile_rows, a.columns),
-                                   strip, next);
+    for (; row + rows <= c.rows; row += rows) {
+      const Value* next = row + rows + 8 <= a.rows ? a[row + rows] : nullptr;
+      add_tile<rows, Vectors>(c.part(row, 0, rows, c.columns), scale, a.part(row, 0, rows, a.columns), strip, next);
     }
     for (; row + 2 <= c.rows; row += 2) {
       add_tile<2, Vectors>(c.part(row, 0, 2, c.columns), scale, a.part(row, 0, 2, a.columns), strip, nullptr);
@@ -111,8 +127,75 @@ struct Products {
     }
   }
 
+  /// c += scale * a * b for `Rows` rows, where `turned` has b's columns `turned_stride` apart. The last vector of a row
+  /// ends with it, and so overlaps the one before. Meanwhile it fetches what lies so many entries `ahead`.
+  template <int Rows, int Columns>
+  HWY_INLINE static void add_dots(PickedRows<Value> c, Value scale, View<const Value> a, const Value* turned,
+ std::ptrdiff_t ahead) {
+    hn::Vec<Tag> sums[Rows * Columns];
+#pragma GCC unroll 32
+    for (auto& sum : sums) {
+      sum = hn::Zero(Tag{});
+    }
+    for (int k = 0; k < a.columns; k += lanes) {
+      const int first = std::min(k, a.columns - lanes);
+#pragma GCC unroll 8
+      for (int row = 0; row < Rows; ++row) {
+        __builtin_prefetch(a[row] + ahead + first);
+        const auto entries = hn::LoadU(Tag{}, a[row] + first);
+#pragma GCC unroll 4
+        for (int column = 0; column < Columns; ++column) {
+          auto& sum = sums[row * Columns + column];
+          sum = hn::MulAdd(entries, hn::Load(Tag{}, turned + column * turned_stride + k), sum);
+        }
+      }
+    }
+#pragma GCC unroll 32
+    for (int i = 0; i < Rows * Columns; ++i) {
+      c[i / Columns][i % Columns] += scale * hn::GetLane(hn::SumOfLanes(Tag{}, sums[i]));
+    }
+  }
+
+  /// For a b of at most `Columns`, which would leave most of a strip's lanes empty. The vectors run along a's rows.
+  template <int Columns>
+  static void add_turned(PickedRows<Value> c, Value scale, View<const Value> a, PickedRows<const Value> b) {
+    if constexpr (Columns > 1) {
+      if (b.columns < Columns) {
+        add_turned<Columns - 1>(c, scale, a, b);
+        return;
+      }
+    }
+    HWY_ALIGN Value turned[Columns * turned_stride];
+    const int last = (b.rows - 1) / lanes * lanes;
+    const int overlap = last + lanes - b.rows;
+    for (int column = 0; column < Columns; ++column) {
+      hn::Store(hn::Zero(Tag{}), Tag{}, turned + column * turned_stride + last);
+    }
+    for (int k = 0; k < b.rows; ++k) {
+#pragma GCC unroll 4
+      for (int column = 0; column < Columns; ++column) {
+        turned[column * turned_stride + (k < last ? k : k + overlap)] = b[k][column];
+      }
+    }
+    constexpr int rows = std::min(8, (lanes == line ? 16 : 8) / Columns);
+    int row = 0;
+    for (; row + rows <= c.rows; row += rows) {
+      add_dots<rows, Columns>(c.part(row, 0, rows, Columns), scale, a.part(row, 0, rows, a.columns), turned, row + 2 * rows <= c.rows ? rows * a.stride : 0);
+    }
+    for (; row < c.rows; ++row) {
+      add_dots<1, Columns>(c.part(row, 0, 1, Columns), scale, a.part(row, 0, 1, a.columns), turned, 0);
+    }
+  }
+
   static void add(PickedRows<Value> c, Value scale, View<const Value> a, PickedRows<const Value> b) {
-    if (c.columns <= narrow_vectors * lanes) {
+    if (c.columns > 0 && c.columns <= most_turned_columns && a.columns >= lanes * c.columns) {
+      // Equal parts, so that the last is long enough too.
+      for (int k = 0, left = (a.columns - 1) / narrow_depth + 1; left > 0; --left) {
+        const int depth = (a.columns - k) / left;
+        add_turned<most_turned_columns>(c, scale, a.part(0, k, a.rows, depth), b.part(k, 0, depth, b.columns));
+        k += depth;
+      }
+    } else if (c.columns <= narrow_vectors * lanes) {
       add_strips<narrow_vectors, narrow_depth>(c, scale, a, b);
     } else if (c.rows <= 2 * tile_rows) {
       add_strips<most_vectors, shallow_depth>(c, scale, a, b);
