@@ -274,15 +274,13 @@ int Reduction::sign() const {
   return sign;
 }
 
-GaugedLu::GaugedLu(const BoundaryPart& whole) : rows_(rows_of(whole.x_nodes)) {
+GaugedLu::GaugedLu(BoundaryPart whole) : rows_(rows_of(whole.x_nodes)) {
   // The gauge angle is known, so its column stands for the slack.
   const int size = whole.jacobian.rows();
-  Matrix square(size, size);
   for (int row = 0; row < size; ++row) {
-    std::copy_n(whole.jacobian[row], size, square[row]);
-    square[row][0] = whole.jacobian[row][size];
+    whole.jacobian[row][0] = whole.jacobian[row][size];
   }
-  factors_ = DenseLu(std::move(square));
+  factors_ = DenseLu(std::move(whole.jacobian));
 }
 
 void GaugedLu::solve(Matrix& sides) const {

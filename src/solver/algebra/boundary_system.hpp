@@ -87,7 +87,7 @@ class Reduction {
 /// Solves a part that holds a whole interconnection. Its first X-node's angle is the gauge, and does not move.
 class GaugedLu {
  public:
-  explicit GaugedLu(const BoundaryPart& whole);
+  explicit GaugedLu(BoundaryPart whole);
   /// Touches only the rows of the part's X-nodes and the slack.
   void solve(Matrix& sides) const;
   /// Of the determinant, which is the same for every gauge.

@@ -139,7 +139,7 @@ void factor_columns(View<double> matrix, int first, int count, std::vector<int>&
 }  // namespace
 
 DenseLu::DenseLu(Matrix matrix) : factors_(std::move(matrix)), pivots_(factors_.rows()) {
-  check(factors_.rows() == factors_.columns(), "the matrix is square");
+  check(factors_.rows() <= factors_.columns(), "the matrix holds a square");
   if (factors_.rows() > 0) {
     factor_columns(factors_.view(), 0, factors_.rows(), pivots_);
   }

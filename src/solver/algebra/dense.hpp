@@ -49,6 +49,7 @@ void substitute(Triangle triangle, View<const double> factors, View<double> side
 class DenseLu {
  public:
   DenseLu() = default;
+  /// Columns beyond the square are ignored.
   explicit DenseLu(Matrix matrix);
 
   /// Replaces each column of `sides` with its solution.

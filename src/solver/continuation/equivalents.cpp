@@ -207,7 +207,7 @@ std::shared_ptr<const GaugedLu> Equivalents::closed_with(const ReducedArea* own)
   if (has_own) {
     add_boundary_jacobian(*own_factors, own->area().ties(), by_slack, whole.jacobian.view());
   }
-  auto factors = std::make_shared<const GaugedLu>(whole);
+  auto factors = std::make_shared<const GaugedLu>(std::move(whole));
   lock.lock();
   return closed_.emplace_back(own_border, std::move(by_slack), std::move(factors)).factors;
 }
@@ -280,19 +280,21 @@ std::vector<double> Equivalents::mismatches_pu(const Position& position) const {
   return mismatches;
 }
 
-std::function<void(Matrix&)> Equivalents::solver_with(const ReducedArea& own) const {
+std::function<void(Matrix&)> Equivalents::solver_with(const ReducedArea& own, StepsOf wanted) const {
   if (!reduction_) {
     return {};
   }
-  return [&reduction = *reduction_, closed = closed_with(&own)](Matrix& sides) {
+  return [&reduction = *reduction_, closed = closed_with(&own), wanted](Matrix& sides) {
     reduction.reduce(sides);
     closed->solve(sides);
-    reduction.expand(sides);
+    if (wanted == StepsOf::all) {
+      reduction.expand(sides);
+    }
   };
 }
 
 std::vector<double> Equivalents::response(const Position& position, const ReducedArea& own,
-                                          std::span<const std::vector<double>> flows) const {
+                                          std::span<const std::vector<double>> flows, StepsOf wanted) const {
   if (!reduction_) {
     return solve_alone(own, position.boundary.size()).tangent;
   }
@@ -305,7 +307,9 @@ std::vector<double> Equivalents::response(const Position& position, const Reduce
   }
   add_column(own.flows(ReducedArea::by_share), -1, own_x_nodes(), 0, steps);
   closed_with(&own)->solve(steps);
-  reduction_->expand(steps);
+  if (wanted == StepsOf::all) {
+    reduction_->expand(steps);
+  }
   std::vector<double> boundary(steps[0], steps[steps.rows()]);
   boundary.push_back(1);
   return boundary;

@@ -95,6 +95,9 @@ struct Equivalent {
 
 using EquivalentList = std::vector<std::shared_ptr<const Equivalent>>;
 
+/// The X-nodes whose steps are wanted, beside the slack's. In a large island, nearly all the work is for the others'.
+enum class StepsOf { own, all };
+
 class Equivalents final : public BoundaryCondition {
  public:
   /// `areas` follows `parties->others`. The reduction of an `earlier` one is used again if it has the same Jacobians.
@@ -117,11 +120,11 @@ class Equivalents final : public BoundaryCondition {
   /// All the other areas, as the driver's own X-nodes see them.
   [[nodiscard]] BoundaryPart surroundings() const { return reduction_.value().equivalent(); }
   /// As BoundaryLu::solve, for as long as these equivalents last. Empty if the island has no X-node.
-  [[nodiscard]] std::function<void(Matrix&)> solver_with(const ReducedArea& own) const;
+  [[nodiscard]] std::function<void(Matrix&)> solver_with(const ReducedArea& own, StepsOf wanted) const;
   /// The boundary's step for a unit of the share of `own`, where the parties' balanced flows grow by `flows` with that.
   /// It has no entries if they do not.
   [[nodiscard]] std::vector<double> response(const Position& position, const ReducedArea& own,
-                                             std::span<const std::vector<double>> flows) const;
+                                             std::span<const std::vector<double>> flows, StepsOf wanted) const;
   /// From now on, injections at the X-nodes cancel their present mismatches at a share of 0.
   void relieve(std::span<const double> own_flows);
   /// For a point that is kept, but from which no further step is likely.

@@ -287,10 +287,14 @@ bool passes_a_limit(const Interior& area, std::span<const Pair> step, double sha
 
 /// The driver's view of one end.
 struct End {
-  End(const Linearisation& point, const Way& way)
+  End(const Linearisation& point, const Way& way, StepsOf wanted = StepsOf::all)
       : point(point),
         bent(way.bent_at(point.at.area.value())),
-        miss(equivalents_at(point.at).response(point.at, bent, {})) {}
+        miss(equivalents_at(point.at).response(point.at, bent, {}, wanted)) {}
+
+  [[nodiscard]] std::function<void(Matrix&)> solver(StepsOf wanted) const {
+    return equivalents_at(point.at).solver_with(bent, wanted);
+  }
 
   [[nodiscard]] double own_miss() const { return length_of(bent.area(), bent.expand(point.at.own_part(miss), false)); }
 
@@ -302,7 +306,7 @@ struct End {
   /// With the other areas' parts of r. Gives how far that moves the boundary's miss.
   double complete_miss(std::span<const std::vector<double>> remainders) {
     const std::vector<double> before =
-        std::exchange(miss, equivalents_at(point.at).response(point.at, bent, remainders));
+        std::exchange(miss, equivalents_at(point.at).response(point.at, bent, remainders, StepsOf::all));
     return std::transform_reduce(
         before.begin(), before.end() - 2, miss.begin(), 0.0,
         [](double one, double other) { return std::max(one, other); },
@@ -361,7 +365,8 @@ class Link {
         std::ranges::max(misses_pu),
         misses(),
         std::move(responses->plants),
-        {equivalents_at(from.at).solver_with(ends_[0].bent), equivalents_at(to.at).solver_with(ends_[1].bent)},
+        {ends_[0].solver(StepsOf::all), ends_[1].solver(StepsOf::all)},
+{ends_[0].solver(StepsOf::own), ends_[1].solver(StepsOf::own)},
         {ends_[0].part(), ends_[1].part()},
         responses->dips};
   }
@@ -410,6 +415,7 @@ bool has_plants(const peer::LinkAnswer& answer) {
 
 bool OwnLink::limits_allow_one_state(const Parties& parties, std::span<const peer::LinkAnswer> answers,
                                      std::array<int, 2> told_ends) const {
+  const bool others_switch = std::ranges::any_of(answers, has_plants);
   return std::ranges::all_of(std::array{0, 1}, [&](int end) {
     std::vector<AreaResponse> areas{{parties.own_x_nodes, &plants[end]}};
     bool has_ties = !parties.own_x_nodes.empty();
@@ -417,7 +423,7 @@ bool OwnLink::limits_allow_one_state(const Parties& parties, std::span<const pee
       areas.push_back({parties.others[party].x_nodes, &answers[party].ends(told_ends[end]).plants()});
       has_ties = has_ties || !areas.back().x_nodes.empty();
     }
-    return solver::limits_allow_one_state(areas, has_ties ? parties.x_count : 0, solvers[end]);
+    return solver::limits_allow_one_state(areas, has_ties ? parties.x_count : 0, (others_switch ? solvers : own_solvers)[end]);
   });
 }
 
@@ -611,7 +617,7 @@ peer::LinkAnswer answer_link(const Interior& from, const Interior& to, const pee
 
 double own_bend_between(const Linearisation& from, const Linearisation& to) {
   const Way way(from.at.area.value(), to.at.area.value());
-  return End(to, way).own_miss() / way.allowed_miss(x_node_distance(from.at.boundary, to.at.boundary));
+  return End(to, way, StepsOf::own).own_miss() / way.allowed_miss(x_node_distance(from.at.boundary, to.at.boundary));
 }
 
 }  // namespace tieline::solver

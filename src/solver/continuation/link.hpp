@@ -47,6 +47,7 @@ struct OwnLink {
   EndBoundaries misses;
   std::array<peer::PlantResponse, 2> plants;
   std::array<std::function<void(Matrix&)>, 2> solvers;
+  std::array<std::function<void(Matrix&)>, 2> own_solvers;  ///< These reach only the driver's own X-nodes.
   std::array<BoundaryPart, 2> parts;
   Dips dips;
 

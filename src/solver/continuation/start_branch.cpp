@@ -128,7 +128,7 @@ class BaseBranch::Factored {
     add_boundary_jacobian(factors_, base_.ties(), flows_in(halfway_by_slack_), others.view());
     BoundaryPart whole{std::vector<int>(base_.ties().size()), std::move(others)};
     std::iota(whole.x_nodes.begin(), whole.x_nodes.end(), 0);
-    return GaugedLu(whole);
+    return GaugedLu(std::move(whole));
   }
 
   [[nodiscard]] std::vector<Pair> change_of_slack_column(const Interior& start) const {
