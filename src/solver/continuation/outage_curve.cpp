@@ -349,7 +349,12 @@ class OutageCurve {
       ends_at_turn ? note_failure(chain_.share()) : failure_.reset();
     } else if (!offer.is_borne_out) {
       end_ = {};
-      note_failure(plan.waypoints[offer.points.size()]->at.parameter);
+      const double share = plan.waypoints[offer.points.size()]->at.parameter;
+      // The next plan would be this very one.
+      if (failure_ == share && chain_.end().point == from.point) {
+        setbacks_ = most_setbacks;
+      }
+      note_failure(share);
       alone_from_ = *failure_;
       // With the equivalents of the new end, the owner sees its own turn better.
       if (plan.turn.has_turn() && !lockstep_is_cheap_ && !offer.states.empty() && setbacks_ <= most_replannings) {
