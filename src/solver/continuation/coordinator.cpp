@@ -691,8 +691,8 @@ Task<CheckedPoint> Coordinator::ask(Position position, Request request, Answer o
     describe_state(*position.area, own);
   }
   CheckedPoint point{std::make_shared<const Linearisation>(std::move(position)), std::move(own)};
-  // An area that has not been asked has not said what it holds.
-  if (!point.any(&Answer::holds_voltage) &&
+  // An area that has not been asked has not said what it holds. Of those that are assumed, a few might lose their hold.
+  if (!point.any(&Answer::holds_voltage) && equivalents_at(point->at).holding_areas() <= relaxation::few_plants &&
       std::ranges::all_of(point.others(), [](const auto& area) { return area->path != nullptr; })) {
     traffic_->has_lost_voltage_control = true;
   }

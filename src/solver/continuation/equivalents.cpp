@@ -147,6 +147,15 @@ std::shared_ptr<const Equivalents> Equivalents::assumed() const {
   return same;
 }
 
+std::ptrdiff_t Equivalents::holding_areas() const {
+  std::ptrdiff_t count = 0;
+  for (std::size_t party = 0; party < areas_.size(); ++party) {
+    const peer::Equivalent* base = parties_->others[party].spared_by;
+    count += (areas_[party]->path ? areas_[party]->answer.holds_voltage() : base && base->holds_voltage()) ? 1 : 0;
+  }
+  return count;
+}
+
 void Equivalents::use(std::shared_ptr<const Reduction> reduction) {
   if (!reduction) {
     return;
