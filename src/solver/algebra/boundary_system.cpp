@@ -126,6 +126,10 @@ Reduction::Reduction(std::span<const BoundaryPart* const> parts, int x_count, st
   share_fronts(plan, alike);
   note_wanted_remainders(plan, alike);
   const auto roots = parts_at(plan, plan.tree.roots);
+  for (const EliminationTree::Merger& merger : plan.tree.mergers) {
+    below_.push_back(branches_at(plan, merger.children));
+  }
+  top_ = branches_at(plan, plan.tree.roots);
 
   const std::vector<int> places = places_of(kept, x_count);
   const int size = 2 * static_cast<int>(kept.size());
@@ -133,6 +137,22 @@ Reduction::Reduction(std::span<const BoundaryPart* const> parts, int x_count, st
   for (const auto& root : roots) {
     add_part(*root, places, places, equivalent_.jacobian);
   }
+}
+
+Reduction::Branches Reduction::branches_at(const Plan& plan, std::span<const int> nodes) const {
+  Branches branches;
+  double largest = 0;
+  for (const int node : nodes) {
+    if (const int merger = node - static_cast<int>(plan.parts.size()); merger >= 0) {
+      const Matrix& response = fronts_[merger]->response;
+      const double entries = below_[merger].entries + static_cast<double>(response.rows()) * response.columns();
+      branches.fronts.push_back(merger);
+      branches.entries += entries;
+      largest = std::max(largest, entries);
+    }
+  }
+  branches.spare_entries = branches.entries - largest;
+  return branches;
 }
 
 Reduction::Front Reduction::outline_of(const Plan& plan, std::size_t merger) const {
@@ -260,10 +280,21 @@ void Reduction::reduce(Matrix& sides) const {
 }
 
 void Reduction::expand(Matrix& steps) const {
-  std::for_each(fronts_.rbegin(), fronts_.rend(), [&steps](const auto& front) {
-    multiply_add(pick(steps.view(), front->inner_rows), -1, front->response.view(),
-                 pick<const double>(steps.view(), front->outer_rows));
-  });
+  expand(top_, steps);
+}
+
+// Each branch writes rows of its own, and reads only those and the ones above it.
+void Reduction::expand(const Branches& branches, Matrix& steps) const {
+  constexpr double least_shared_products = 6e6;
+  for_each_index(
+      static_cast<int>(branches.fronts.size()),
+      [&](int index) {
+        const Front& front = *fronts_[branches.fronts[index]];
+        multiply_add(pick(steps.view(), front.inner_rows), -1, front.response.view(),
+                     pick<const double>(steps.view(), front.outer_rows));
+        expand(below_[branches.fronts[index]], steps);
+      },
+      branches.spare_entries * std::max(steps.columns(), products_per_read) > least_shared_products);
 }
 
 int Reduction::sign() const {

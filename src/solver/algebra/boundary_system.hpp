@@ -71,7 +71,15 @@ class Reduction {
 
  private:
   struct Plan;
+  /// Some fronts side by side, each with all that lie below it.
+  struct Branches {
+    std::vector<int> fronts;
+    double entries = 0;        ///< Of all their responses.
+    double spare_entries = 0;  ///< Those outside the largest branch.
+  };
 
+  [[nodiscard]] Branches branches_at(const Plan& plan, std::span<const int> nodes) const;
+  void expand(const Branches& branches, Matrix& steps) const;
   [[nodiscard]] Front outline_of(const Plan& plan, std::size_t merger) const;
   void share_fronts(const Plan& plan, std::span<const Reduction* const> alike);
   void note_wanted_remainders(const Plan& plan, std::span<const Reduction* const> alike);
@@ -79,6 +87,8 @@ class Reduction {
   BoundaryPart merge(const Plan& plan, std::size_t merger);
 
   std::vector<std::shared_ptr<const Front>> fronts_;
+  std::vector<Branches> below_;  ///< By front.
+  Branches top_;
   /// What the highest shared fronts leave. The next reduction mostly differs in the same parts, and needs these again.
   std::map<const Front*, std::shared_ptr<const BoundaryPart>> remainders_;
   BoundaryPart equivalent_;

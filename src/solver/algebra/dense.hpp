@@ -8,6 +8,8 @@ namespace tieline::solver {
 
 /// Work on a smaller matrix is over before a spare thread would wake.
 inline constexpr int least_shared_rows = 128;
+/// Reading an entry from memory takes as long as so many multiplications.
+inline constexpr int products_per_read = 16;
 
 /// Some rows of a matrix, where they stand. A product reads and writes them at no more cost than neighbouring ones.
 template <typename Value>

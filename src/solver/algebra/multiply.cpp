@@ -304,7 +304,7 @@ void add_in_blocks(auto add, PickedRows<Value> c, Value scale, View<const Value>
   // A block of rows stays in the second-level cache while the strips pass.
   constexpr int block_rows = 192;
   constexpr double least_shared_products = 2e6;
-  if (c.rows <= block_rows || double{block_rows} * a.columns * std::max(c.columns, 8) < least_shared_products) {
+  if (c.rows <= block_rows || double{block_rows} * a.columns * std::max(c.columns, products_per_read) < least_shared_products) {
     add(c, scale, a, b);
     return;
   }
