@@ -4,6 +4,7 @@
 #include <numeric>
 #include <random>
 
+#include "solver/new_threads.hpp"
 #include "solver/algebra/bordered_lu.hpp"
 #include "solver/algebra/boundary_system.hpp"
 #include "solver/algebra/dense.hpp"
@@ -47,6 +48,30 @@ TEST(DenseLu, SolvesAtEverySizeOnEveryInstructionSet) {
       Matrix solution = sides;
       DenseLu(matrix).solve(solution.view());
       expect_product(matrix, solution, sides);
+    }
+  }
+  hwy::SetSupportedTargetsForTest(0);
+}
+
+// The depths end within a vector, with one, and just past the most that is taken at once.
+TEST(AProduct, OfFewColumnsIsRightAtEveryDepthAndTouchesNoOtherColumn) {
+  for (const auto target : hwy::SupportedAndGeneratedTargets()) {
+    hwy::SetSupportedTargetsForTest(target);
+    std::mt19937 random(6);
+    for (int columns = 1; columns <= 9; ++columns) {
+      for (const int depth : {1, 7, 8, 9, 17, 32, 37, 64, 67, 1024, 1025, 2051}) {
+        const Matrix a = random_matrix(19, depth, random);
+        const Matrix b = random_matrix(depth, columns + 1, random);
+        Matrix c(a.rows(), b.columns());
+        SingleMatrix single(c);
+        multiply_add(c.view().part(0, 0, c.rows(), columns), 1, a.view(), b.view().part(0, 0, depth, columns));
+        multiply_add(single.view().part(0, 0, c.rows(), columns), 1, SingleMatrix(a).view(),
+                     SingleMatrix(b).view().part(0, 0, depth, columns));
+        Matrix without_last = b;
+        set_columns(Matrix(depth, 1), std::array{columns}, without_last);
+        expect_product(a, without_last, c);
+        EXPECT_TRUE(std::equal(c[0], c[c.rows()], single[0], [](double x, float y) { return std::abs(x - y) < 1e-3; }));
+      }
     }
   }
   hwy::SetSupportedTargetsForTest(0);
@@ -232,6 +257,34 @@ TEST(BoundaryLu, MatchesTheAssembledSystem) {
     }
   }
   expect_solution(parts, x_count, random);
+}
+
+TEST(AReduction, ExpandsItsBranchesOnSpareThreadsToTheSameBits) {
+  constexpr int ties = 50;
+  constexpr int x_count = 16 * ties;
+  std::mt19937 random(7);
+  std::vector<BoundaryPart> ring(x_count / ties);
+  std::vector<const BoundaryPart*> parts;
+  for (BoundaryPart& part : ring) {
+    for (int place = 0; place < 2 * ties; ++place) {
+      part.x_nodes.push_back((static_cast<int>(parts.size()) * ties + place) % x_count);
+    }
+    part.jacobian = random_matrix(4 * ties, 4 * ties + 1, random);
+    parts.push_back(&part);
+  }
+  std::vector<int> kept = ring.front().x_nodes;  // These cut the ring in two.
+  kept.insert(kept.end(), ring[ring.size() / 2].x_nodes.begin(), ring[ring.size() / 2].x_nodes.end());
+  const Reduction reduction(parts, x_count, kept);
+  Matrix alone = random_matrix(2 * x_count + 1, 100, random);
+  Matrix shared = alone;
+  reduction.expand(alone);
+  NewThreads spare;
+  std::jthread([&] {
+    spare.serve_this_thread();
+    reduction.expand(shared);
+  }).join();
+  EXPECT_FALSE(spare.threads.empty());
+  EXPECT_TRUE(std::equal(alone[0], alone[alone.rows()], shared[0]));
 }
 
 TEST(BoundaryLu, EliminatesSmallMembersTogetherWithTheAreaThatTheyHangOn) {

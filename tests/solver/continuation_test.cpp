@@ -7,7 +7,7 @@
 #include <numbers>
 #include <thread>
 
-#include "base/spare_threads.hpp"
+#include "solver/new_threads.hpp"
 #include "small_grids.hpp"
 #include "solver/abandoned_exchanges.hpp"
 #include "solver/continuation/constants.hpp"
@@ -230,13 +230,6 @@ TEST(HardOutages, ShareTheirExchangesInGroupsAndEndAsTheyWouldAlone) {
   EXPECT_LT(exchanges_of(*grouped), exchanges_of(*alone) / 2);
 }
 
-struct NewThreads final : SpareThreads {
-  void lend(int most, const std::function<void()>& help) override {
-    std::generate_n(std::back_inserter(threads), most, [&] { return std::jthread(help); });
-  }
-  std::vector<std::jthread> threads;
-};
-
 TEST(HardOutages, EndTheSameWhenSpareThreadsTakeAGroupsMembers) {
   NewThreads spare;
   const Tap tap = [&](CenterId, const peer::Question& question, const peer::Answer&) {
@@ -295,6 +288,37 @@ TEST(HardOutages, AskOtherAreasAboutNoWaypointThatTheyHardlyFeel) {
   EXPECT_EQ(points, 3);
   EXPECT_EQ(links, 1);
   EXPECT_EQ(ways_to_a_turn, 1);
+}
+
+// The owner tries a flat start alone, in which its only plant reaches a limit. The ring's plants still hold theirs.
+TEST(HardOutages, SeekNoVoltageControlWhileManyOtherAreasKeepTheirs) {
+  constexpr int ring = 6;
+  SmallGrid grid(ring + 2);
+  grid.bus(ring + 2).area = ring + 1;
+  for (int bus = 1; bus <= ring; ++bus) {
+    grid.unit(bus, 100);
+    for (int twin = 0; twin * ring <= continuation::most_plants_of_a_wide_search; ++twin) {
+      grid.line(bus, bus % ring + 1);
+    }
+  }
+  grid.line(1, ring + 1, 1e-3);
+  grid.load(ring + 2, 600, 0);
+  grid.unit(ring + 2, 0, 0).qmax_mvar = 10;
+  grid.line(ring + 1, ring + 2);
+  grid.line(ring + 1, ring + 2);
+  const std::vector outages{branch_outage(static_cast<int>(grid.branches.size()))};
+  int trials = 0;
+  const Tap tap = [&](CenterId, peer::Question question, const peer::Answer&) {
+    for_each_question(question, [&](const peer::Question& each) {
+      for (const peer::Move& move : each.path().moves()) {
+        trials += move.newton().unlimited_rank() > 0 ? 1 : 0;
+      }
+    });
+  };
+  const auto run = Federation(grid, outages, {.tap = &tap}).solve();
+  EXPECT_EQ(run->outage(outages[0].id).no_solution(), peer::REASON_COLLAPSE);
+  EXPECT_THAT(audit(*run, grid, outages, {}).faults, ::testing::IsEmpty());
+  EXPECT_EQ(trials, 0);
 }
 
 /// One outage of a random network of about 300 buses, with more of them added to its first area.
