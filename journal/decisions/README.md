@@ -102,6 +102,7 @@
 - [Searches by what the curve shows](hard-outages/searches-by-what-the-curve-shows.md): How does a large network get the verdicts of a small one, without paying for every search?
 - [Small networks in lockstep, from limit to limit](hard-outages/small-networks-in-lockstep.md): How is a leap to another legal state ruled out? *Partly superseded.*
 - [Sparing distant areas](hard-outages/sparing-distant-areas.md): Why did one hard outage of `areas-70k` send 12 MB, and which areas need not hear of a point?
+- [The busiest centers of three large studies](hard-outages/the-busiest-centers.md): Is `areas-70k` slow for the work of its busiest center, and why did that of `hundred` seem to rise by 1.8?
 - [The last state that held](hard-outages/the-last-state-that-held.md): Why did it lie past the nose, what does correcting it cost, and how do several islands come to one share? *Partly superseded.*
 - [The longest chains](hard-outages/the-longest-chains.md): Between distant centers a snapshot waits for its longest hard outage. Why did some take 100 to 325 exchanges, where most take three?
 - [The owner decides alone](hard-outages/the-owner-decides-alone.md): Which of a hard outage's exchanges can its owner do without?
