@@ -4,7 +4,6 @@
 #include <numeric>
 #include <random>
 
-#include "solver/new_threads.hpp"
 #include "solver/algebra/bordered_lu.hpp"
 #include "solver/algebra/boundary_system.hpp"
 #include "solver/algebra/dense.hpp"
@@ -12,6 +11,7 @@
 #include "solver/algebra/quadratic_form.hpp"
 #include "solver/algebra/vectors.hpp"
 #include "solver/continuation/updated_reduction.hpp"
+#include "solver/new_threads.hpp"
 
 namespace tieline::solver {
 namespace {

@@ -7,10 +7,10 @@
 #include <numbers>
 #include <thread>
 
-#include "solver/new_threads.hpp"
 #include "small_grids.hpp"
 #include "solver/abandoned_exchanges.hpp"
 #include "solver/continuation/constants.hpp"
+#include "solver/new_threads.hpp"
 #include "solver/side_by_side.hpp"
 #include "solver_support/kept_case.hpp"
 #include "solver_support/random_grids.hpp"

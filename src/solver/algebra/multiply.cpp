@@ -131,7 +131,7 @@ struct Products {
   /// ends with it, and so overlaps the one before. Meanwhile it fetches what lies so many entries `ahead`.
   template <int Rows, int Columns>
   HWY_INLINE static void add_dots(PickedRows<Value> c, Value scale, View<const Value> a, const Value* turned,
- std::ptrdiff_t ahead) {
+                                  std::ptrdiff_t ahead) {
     hn::Vec<Tag> sums[Rows * Columns];
 #pragma GCC unroll 32
     for (auto& sum : sums) {
@@ -180,7 +180,8 @@ struct Products {
     constexpr int rows = std::min(8, (lanes == line ? 16 : 8) / Columns);
     int row = 0;
     for (; row + rows <= c.rows; row += rows) {
-      add_dots<rows, Columns>(c.part(row, 0, rows, Columns), scale, a.part(row, 0, rows, a.columns), turned, row + 2 * rows <= c.rows ? rows * a.stride : 0);
+      add_dots<rows, Columns>(c.part(row, 0, rows, Columns), scale, a.part(row, 0, rows, a.columns), turned,
+                              row + 2 * rows <= c.rows ? rows * a.stride : 0);
     }
     for (; row < c.rows; ++row) {
       add_dots<1, Columns>(c.part(row, 0, 1, Columns), scale, a.part(row, 0, 1, a.columns), turned, 0);
@@ -304,7 +305,8 @@ void add_in_blocks(auto add, PickedRows<Value> c, Value scale, View<const Value>
   // A block of rows stays in the second-level cache while the strips pass.
   constexpr int block_rows = 192;
   constexpr double least_shared_products = 2e6;
-  if (c.rows <= block_rows || double{block_rows} * a.columns * std::max(c.columns, products_per_read) < least_shared_products) {
+  if (c.rows <= block_rows ||
+      double{block_rows} * a.columns * std::max(c.columns, products_per_read) < least_shared_products) {
     add(c, scale, a, b);
     return;
   }

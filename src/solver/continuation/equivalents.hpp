@@ -109,7 +109,8 @@ class Equivalents final : public BoundaryCondition {
   /// The same, taken for exact, so that a search can run with no exchange. They list no area to ask, and no mismatch.
   [[nodiscard]] std::shared_ptr<const Equivalents> assumed() const;
   [[nodiscard]] bool is_assumed() const { return none_.has_value(); }
-  /// The areas that last said that they hold a voltage, in an answer or as firm ones in the base case. Assumed ones count.
+  /// The areas that last said that they hold a voltage, in an answer or as firm ones in the base case. Assumed ones
+  /// count.
   [[nodiscard]] std::ptrdiff_t holding_areas() const;
 
   [[nodiscard]] const EquivalentList& areas() const { return none_ ? *none_ : areas_; }

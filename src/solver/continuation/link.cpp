@@ -359,16 +359,15 @@ class Link {
     if (!responses) {
       return std::nullopt;
     }
-    return OwnLink{
-        share(),
-        allowed_,
-        std::ranges::max(misses_pu),
-        misses(),
-        std::move(responses->plants),
-        {ends_[0].solver(StepsOf::all), ends_[1].solver(StepsOf::all)},
-{ends_[0].solver(StepsOf::own), ends_[1].solver(StepsOf::own)},
-        {ends_[0].part(), ends_[1].part()},
-        responses->dips};
+    return OwnLink{share(),
+                   allowed_,
+                   std::ranges::max(misses_pu),
+                   misses(),
+                   std::move(responses->plants),
+                   {ends_[0].solver(StepsOf::all), ends_[1].solver(StepsOf::all)},
+                   {ends_[0].solver(StepsOf::own), ends_[1].solver(StepsOf::own)},
+                   {ends_[0].part(), ends_[1].part()},
+                   responses->dips};
   }
 
  private:
@@ -423,7 +422,8 @@ bool OwnLink::limits_allow_one_state(const Parties& parties, std::span<const pee
       areas.push_back({parties.others[party].x_nodes, &answers[party].ends(told_ends[end]).plants()});
       has_ties = has_ties || !areas.back().x_nodes.empty();
     }
-    return solver::limits_allow_one_state(areas, has_ties ? parties.x_count : 0, (others_switch ? solvers : own_solvers)[end]);
+    return solver::limits_allow_one_state(areas, has_ties ? parties.x_count : 0,
+                                          (others_switch ? solvers : own_solvers)[end]);
   });
 }
 
