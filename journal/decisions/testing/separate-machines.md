@@ -138,3 +138,12 @@ after 25 to 34 s and refused, and the second was pinned after 12 s. I also gave 
 The centers did agree on each solution of `hundred` and `areas-70k`.
 
 The pass took 147 core-hours. All three large rows are now bound by the work of one center, which a single machine can measure.
+
+## The questions for the program of 0.9.0
+
+These were written before the machines were borrowed. One machine can hold neither study with real cores and distance, and no pass has checked their answers since delegates.
+
+| Question | Aim | Least that answers it |
+|---|---|---|
+| Does `hundred` publish ten of ten snapshots in time, with right answers? | 30 s each | 100 machines of 4 or 8 cores, by area |
+| What does `areas-70k` take without [its two searches for voltage control](../hard-outages/the-busiest-centers.md), are its answers right, and how many are `undetermined`? | 15 s, and 0.1% | 52 of the same, with 4 cores |
