@@ -125,3 +125,9 @@ def test_three_narrow_turns_in_a_row_are_no_collapse_in_a_large_network(program)
 def test_a_padded_curve_between_two_legal_states_is_connected(program):
     case = KEPT / "two-legal-states-at-normal-voltages/36870.m"
     audit(program, "--kept", case, "--only", "branch-13", "--padded", least_solved=2)
+
+
+@open_bug("connected-past-a-turn-among-many-ties")
+def test_many_ties_hide_no_turn_among_tangled_limits(program):
+    case = KEPT / "limits-settle-only-by-relaxing/823756.m"
+    audit(program, "--kept", case, "--only", "generator-13", "--padded", least_solved=1)

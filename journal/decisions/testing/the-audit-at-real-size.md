@@ -171,5 +171,10 @@ The final commit takes `RUN` 10. This was committed before any of them ran. `RUN
 - Of the grafts' 22, 15 are in network 1005200027, and the oracle solves those. That was not traced.
 - `undetermined` is 0.10% on `strained-62k` and 0 on `stitched-62k`, over three snapshots.
 - **201 plants were not run again** for lack of CPU time. The trial had 1.44% `undetermined`, and the doubts that cause most of that still stand among so many.
-- **The padded kept cases were run only in part,** about 100 of 268, and a few were given up after 60 s. One fault showed, which `c495293e` has too: 36870, `branch-13`, has the right state
-  but is not `connected`. It is open, and was not traced.
+- **Of the 268 padded kept cases, 257 ended in the time that was left.** These finds are open. The first two are the same on `c495293e`.
+
+| Padded kept case | Find |
+|---|---|
+| 823756, `generator-13` | **`connected` in 13 exchanges, though the curve turns at 0.353** (`connected-past-a-turn-among-many-ties`). Unpadded, or padded without the ties, it is solved and not `connected`. The cause was not traced |
+| 36870, `branch-13` | The right state, but not `connected`. Not traced |
+| 9915666, 144100, 500336 and 705692 | Some outages are `undetermined` that the oracle solves. Four of the first are solved when run alone, at up to 22 MB each, so I take the cause for the snapshot's budget |
