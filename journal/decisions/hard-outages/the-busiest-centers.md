@@ -38,6 +38,10 @@ Old and new ran at the same time on the same cores, once each unless two figures
 
 Three is the number of plants that can all reach their limits within the bracket of one nose, so with no more than that the search is still made.
 
+The central oracle confirms both collapses and their margins. No verdict of `strained-62k` changed. The audit found no fault in 300 plain, 300 narrow and 724 padded networks.
+The new rule needs over three other areas that hold a voltage, which few of those have. With 6 or 20 padded centers of tiny plants, only about 470 cases were solved with and without it, to the same verdicts.
+The whole list of `areas-70k` was not compared outage by outage, and no test covers the repeated plan.
+
 ## The rise in `hundred`
 
 The two passes left each center's CPU time, and put each center on a machine of the same size. From the first to the second, area 96 rose by 1.9, but the hundred centers rose by anything from 0.75 to 2.2, and 1.3 in the mean.

@@ -138,6 +138,7 @@ after 25 to 34 s and refused, and the second was pinned after 12 s. I also gave 
 The centers did agree on each solution of `hundred` and `areas-70k`.
 
 The pass took 147 core-hours. All three large rows are now bound by the work of one center, which a single machine can measure.
+That was [wrong for `areas-70k`](../hard-outages/the-busiest-centers.md), where two outages of other centers filled the deadline.
 
 ## The questions for the program of 0.9.0
 
@@ -147,3 +148,34 @@ These were written before the machines were borrowed. One machine can hold neith
 |---|---|---|
 | Does `hundred` publish ten of ten snapshots in time, with right answers? | 30 s each | 100 machines of 4 or 8 cores, by area |
 | What does `areas-70k` take without [its two searches for voltage control](../hard-outages/the-busiest-centers.md), are its answers right, and how many are `undetermined`? | 15 s, and 0.1% | 52 of the same, with 4 cores |
+
+## The third pass, at `2a24da06`
+
+The method and the machines' sizes were as in the second pass, with a deadline of 60 s. The machines were new ones, so the passes do not compare closely. Phases and CPU are of the first timed snapshot.
+
+| Study | Each snapshot, s | Base case | Equivalents | Outages | Decided | CPU-s | Busiest center | Idle |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| `hundred`, each just after the last | 27.5 at first, 16.1, 14.6, 14.8, 14.1, 13.7, 13.4, 14.9, 14.4, 21.5, 28.6 | 3.9 | 5.7 / 6.5 | 12.5 / 13.3 | 15.8 | 1,294 | 36 | 85% |
+| `areas-70k` | 46.4 at first, 37.6, 36.1, 38.2 | 2.3 | 2.7 / 3.8 | 34.3 / 36.5 | 37.5 | 1,318 | 76 | 83% |
+
+| Study | Aim | Checked in the last snapshot | `undetermined`, at most |
+|---|---|---|--:|
+| `hundred` | **Met:** ten of ten within 30 s, the last narrowly | The base case and 3 outages, in three minutes | 0 of 80,000 |
+| `areas-70k` | **Missed:** 38 s for 15 | The base case and 12 outages | 3 of 40,000 |
+
+Both checks passed. They compared the public lists at two centers, and all centers agreed on every solution. The replicas of `hundred` idled on the same machines while `areas-70k` ran,
+and in its three snapshots a replica was hurried three times, of 156 replicas.
+
+**The last two snapshots of `hundred` are not explained.** Just before them, 16 clients had missed their turn and submitted 5 s late, which began 13 estimates. So I asked two more questions of the same replicas, and did not check these answers.
+
+| Question | Each snapshot, s | Answer |
+|---|---|---|
+| Does it slow down as it runs? Ten more, one every 30 s | 15.3, 16.1, 13.7, 15.9, 15.6, 15.4, 14.9, 16.6, 17.3, 16.4 | No |
+| Do late feeds slow the next snapshots? 16 centers were 5 s late for the first of four | 18.0 from the last submission, 16.8, 13.6, 16.6 | Not this time |
+
+In the one of 28.6 s, ten centers got their equivalents 10 s after the others. A stalled host would do that, and one machine lost twice as much time to its host as it used. But I did not trace it.
+
+**`areas-70k` lost its two searches, and its outages still take 31 s.** Its busiest center needs 19 s of four cores, its links carry up to 129 MB, which is 10 s, and its longest chain has over 150 exchanges in one process.
+Each is near or past the aim by itself. The mean center sends 47 MB as before. Its CPU fell to 0.6, but that of `hundred` fell to 0.66 with no such cure, so most of that may be the machines.
+
+`members-300` was not run again, since [the changes](../hard-outages/the-busiest-centers.md) took only 6% off its busiest center. Its answers have still not been checked on separate machines. The pass took 193 core-hours.
