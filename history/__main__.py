@@ -95,7 +95,7 @@ def _run(options: argparse.Namespace) -> None:
     nodes = read_nodes(options.federation, [])
     machines.build_network(len(nodes))
     if options.round_trip:
-        machines.set_apart(len(nodes), options.round_trip / 1000)
+        machines.set_apart(options.tieline, len(nodes), options.round_trip / 1000)
     in_memory = random.Random(options.seed).choice(nodes).center
     group = [machines.Machine(options.tieline, options.federation, node, node.center == in_memory) for node in nodes]
     for machine in group:

@@ -1,41 +1,31 @@
 """Holds back every packet that the router gives it. Replicas act otherwise when their peers are far.
 
-It is a process with a tunnel device, since not every kernel has `netem`.
+It is a process with a tunnel device, since not every kernel has `netem`. See `tests/history/delay_packets.cpp`.
 """
 
 from __future__ import annotations
 
 import fcntl
 import os
-import select
 import struct
-import time
-import traceback
-from collections import deque
-from contextlib import suppress
+import subprocess
+from pathlib import Path
 
 DEVICE = "delay"
-TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x0001, 0x1000
+TUNSETIFF, IFF_TUN, IFF_MULTI_QUEUE, IFF_NO_PI = 0x400454CA, 0x0001, 0x0100, 0x1000
+QUEUES = 64
+"""The kernel keeps each connection to one, and so in order. With 12, the packets of 48 busy replicas piled up."""
 
 
-def start(delay_s: float) -> None:
+def start(tieline: Path, delay_s: float) -> None:
     """Makes `DEVICE`. What is routed into it comes out of it again, so much later."""
-    tunnel = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
-    fcntl.ioctl(tunnel, TUNSETIFF, struct.pack("16sH22x", DEVICE.encode(), IFF_TUN | IFF_NO_PI))
-    if os.fork() == 0:  # It ends with the run's PID namespace.
-        try:
-            _hold_back(tunnel, delay_s)
-        finally:
-            traceback.print_exc()
-            os._exit(1)
-
-
-def _hold_back(tunnel: int, delay_s: float) -> None:
-    held: deque[tuple[float, bytes]] = deque()
-    while True:
-        select.select([tunnel], [], [], max(0, held[0][0] - time.monotonic()) if held else None)
-        with suppress(BlockingIOError):
-            for _ in range(64):
-                held.append((time.monotonic() + delay_s, os.read(tunnel, 2**16)))
-        while held and held[0][0] <= time.monotonic():
-            os.write(tunnel, held.popleft()[1])
+    program = tieline.with_name("delay_packets")
+    if not program.exists():
+        raise FileNotFoundError(f"a delay needs {program}, which `make everything` builds")
+    queues = [os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK) for _ in range(QUEUES)]
+    for queue in queues:
+        fcntl.ioctl(queue, TUNSETIFF, struct.pack("16sH22x", DEVICE.encode(), IFF_TUN | IFF_MULTI_QUEUE | IFF_NO_PI))
+    # It ends with the run's PID namespace.
+    subprocess.Popen([program, str(round(delay_s * 1e9)), *map(str, queues)], pass_fds=queues)
+    for queue in queues:
+        os.close(queue)

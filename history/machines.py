@@ -35,6 +35,18 @@ table ip faults {
   chain loss { type filter hook forward priority 1; }
 }
 """
+DELAY_RULES = """
+table ip distance {
+  set apart { type ifname; }
+  set near { type ipv4_addr . ipv4_addr; }
+  chain choose { type filter hook prerouting priority 0; iifname @apart ip saddr . ip daddr != @near meta mark set 1; }
+}
+"""
+DELAY_ROUTES = f"""
+link set {delay.DEVICE} up txqueuelen 10000
+route add default dev {delay.DEVICE} table 1
+rule add fwmark 1 table 1
+"""
 
 
 def _run(*words: object, text: str | None = None) -> None:
@@ -70,13 +82,18 @@ def add_machines(indices: range) -> None:
         _run("nsenter", f"--net=/run/netns/{name}", "ip", "-batch", "-", text=there)
 
 
-def set_apart(count: int, round_trip_s: float) -> None:
-    """Every two machines, siblings too. The clients stay near."""
-    delay.start(round_trip_s / 2)
+def set_apart(tieline: Path, count: int, round_trip_s: float, near: Iterable[tuple[int, int]] = ()) -> None:
+    """Every two machines, but for the senders and receivers that are `near`. The clients stay near too.
+
+    Sets choose the packets. With a routing rule for each machine or pair, every packet would walk the whole list.
+    """
+    delay.start(tieline, round_trip_s / 2)
     for device in ("all", delay.DEVICE):
         Path(f"/proc/sys/net/ipv4/conf/{device}/rp_filter").write_text("0")
-    lines = [f"link set {delay.DEVICE} up txqueuelen 10000", f"route add default dev {delay.DEVICE} table 1"]
-    _run("ip", "-batch", "-", text="\n".join(lines + [f"rule add iif m{index} table 1" for index in range(count)]))
+    _run("ip", "-batch", "-", text=DELAY_ROUTES)
+    elements = [f'apart {{ "m{index}" }}' for index in range(count)]
+    elements += [f"near {{ {address(sender)} . {address(receiver)} }}" for sender, receiver in near]
+    _run("nft", "-f", "-", text=DELAY_RULES + "".join(f"add element ip distance {each}\n" for each in elements))
 
 
 def cut(links: Iterable[tuple[Machine, Machine]]) -> None:

@@ -975,7 +975,7 @@
 ## Testing
 
 - [The changelog lacked two new refusals](testing/changelog-lacks-two-new-refusals.md)
-- [The delayed network starves on two cores](testing/delayed-network-starves-on-two-cores.md)
+- [The delayed network starved on two cores](testing/delayed-network-starves-on-two-cores.md)
 - [Two tests drew the same ports](testing/tests-draw-the-same-ports.md)
 - [The tests filled the disk](testing/tests-fill-the-disk.md)
 - [Tests that failed by chance](testing/tests-that-failed-by-chance.md)

@@ -6,6 +6,7 @@ import subprocess
 from contextlib import contextmanager
 from pathlib import Path
 
+from built import TIELINE
 from deployment import Deployment
 
 from history import machines
@@ -43,11 +44,9 @@ class WideArea(Deployment):
         return "nsenter", f"--net=/run/netns/m{replica.index}"
 
     def set_apart(self, round_trip_s, *, siblings_too=False):
-        machines.set_apart(sum(len(each.replicas) for each in self._federations), round_trip_s)
         near = [] if siblings_too else [center for each in self._federations for center in each.centers.values()]
-        pairs = [pair for group in near for pair in itertools.permutations(group, 2)]
-        ends = [(machines.address(one.index), machines.address(other.index)) for one, other in pairs]
-        _run("ip", "-batch", "-", text="".join(f"rule add priority 1 from {a} to {b} lookup main\n" for a, b in ends))
+        pairs = [(one.index, other.index) for group in near for one, other in itertools.permutations(group, 2)]
+        machines.set_apart(TIELINE, sum(len(each.replicas) for each in self._federations), round_trip_s, pairs)
 
     def part(self, these, those):
         """Silently, both ways, in place of the cuts in force. Clients still reach every replica."""
