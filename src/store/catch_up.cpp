@@ -274,14 +274,18 @@ void CatchUp::finish() {
     return;
   }
   proof_.conclude();
+  const bool was_marked = parts_.rows.get(Table::position, newcomer_key).has_value();
   if (defers_history_) {
     parts_.rows.put(Table::position, newcomer_key);
-  } else if (parts_.rows.get(Table::position, newcomer_key)) {
+  } else if (was_marked) {
     parts_.rows.erase(Table::position, newcomer_key);
   }
-  parts_.rows.flush([this](bool synced) {
+  parts_.rows.flush([this, was_marked](bool synced) {
     if (!synced) {
-      defers_history_ = false;  // The disk may have room for all by the next try.
+      // The disk may have room for all by the next try, and a refused row would still be read.
+      if (std::exchange(defers_history_, false) && !was_marked) {
+        parts_.rows.erase(Table::position, newcomer_key);
+      }
       begin_again(std::chrono::seconds(1));
       return;
     }

@@ -237,6 +237,17 @@ TEST_F(LostBlobs, AStartWithoutRoomFetchesNothingTwice) {
   EXPECT_EQ(center.world.counted("blob_from_sibling"), fetched);
 }
 
+TEST_F(LostBlobs, AStartWhoseDiskWasFullForAWhileCopiesWhatIsScarceBeforeItServes) {
+  center.machine(1).crash();
+  center.restart_with(0, {});
+  center.disk(0).set_full(true);
+  center.world.run_for(10s);
+  center.disk(0).set_full(false);
+  ASSERT_TRUE(center.world.run_until([&] { return center.store(0).ready(); }, 10s));
+  EXPECT_TRUE(center.disk(0).holds(oldest.digest));
+  EXPECT_EQ(center.world.counted("history_deferred"), 0);
+}
+
 TEST_F(LostBlobs, WhatTheLedgerNamesIsNotSweptThoughEveryRecordIsLost) {
   const std::size_t files = center.disk(0).image().blobs.size();
   for (std::uint32_t index = 0; index < center.size(); ++index) {
