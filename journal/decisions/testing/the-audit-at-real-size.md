@@ -133,6 +133,8 @@ The ranges were run again on `c495293e`, which has that cure: no fault in 225,23
 plus 20,000 for each sort before it. **The seeds of this run are those of `RUN` 5, from 1,005,000,000.** If a find is cured, its sort takes `RUN` 6, and then 7.
 The final commit takes `RUN` 10. This was committed before any of them ran. `RUN` 90 and above are for trials.
 
+The cure of 823756 takes `RUN` 8, and the seeds from 1,008,500,000 for networks with stiff links.
+
 **A trial on `RUN` 90,** with the solver of `c495293e`, had six faults in the sorts that it finished. It ran all but the padded small networks, one host and the kept cases.
 
 | Find | Outcome |
