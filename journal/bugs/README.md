@@ -576,6 +576,7 @@
 - [At light load, an outage that raises the voltages was called a collapse](hard-outages/light-load-outage-called-a-collapse.md)
 - [Two links passed turns that were not narrow](hard-outages/link-passes-a-narrow-turn.md)
 - [A link rested on a small plant](hard-outages/link-rests-on-a-small-plant.md)
+- [A spared area's plant touched its limit](hard-outages/a-spared-plant-touches-its-limit.md)
 - [Lockstep at doubtful noses fills the cycle](hard-outages/lockstep-at-noses-fills-the-cycle.md)
 - [Lost tie hides two noses](hard-outages/lost-tie-hides-two-noses.md)
 - [A lower root was published after a unit tripped](hard-outages/lower-branch-published-after-a-unit-trips.md)

@@ -16,7 +16,16 @@ struct Asked {
   std::map<std::string, std::pair<peer::Reason, bool>> verdicts;
 };
 
-Asked ask(bool are_all_frail) {
+void tell_of_opposed_plants(peer::Answer& answer) {
+  if (answer.has_several()) {
+    std::ranges::for_each(*answer.mutable_several()->mutable_each(), tell_of_opposed_plants);
+  } else if (answer.has_path()) {
+    answer.mutable_path()->set_has_opposed_plants(true);
+  }
+}
+
+/// If `are_some_opposed`, about half of the areas say that they are frail, and answers tell of opposed plants.
+Asked ask(bool are_all_frail, bool are_some_opposed = false) {
   synth::Options options;
   options.areas = 12;
   options.buses = 3000;
@@ -31,8 +40,13 @@ Asked ask(bool are_all_frail) {
     });
   };
   const Tamper tamper = [&](google::protobuf::Message& message) {
-    if (auto* equivalent = dynamic_cast<peer::Equivalent*>(&message); equivalent != nullptr && are_all_frail) {
-      equivalent->set_is_frail(true);
+    if (auto* equivalent = dynamic_cast<peer::Equivalent*>(&message); equivalent != nullptr) {
+      if (are_all_frail || (are_some_opposed && equivalent->outline().halves_size() % 2 == 0)) {
+        equivalent->set_is_frail(true);
+      }
+    }
+    if (auto* answer = dynamic_cast<peer::Answer*>(&message); answer != nullptr && are_some_opposed) {
+      tell_of_opposed_plants(*answer);
     }
   };
   const auto run = Federation(study.grid, study.outages, {.lanes = false, .tap = &tap, .tamper = &tamper}).solve();
@@ -52,6 +66,10 @@ TEST(DistantAreas, AreSparedTheWayUnlessTheyAreFrail) {
   EXPECT_LT(firm.on_the_way, 0.85 * frail.on_the_way);
 }
 
+TEST(DistantAreas, AreNotSparedWhereOthersHaveOpposedPlants) {
+  EXPECT_EQ(ask(false, true).on_the_way, ask(true, true).on_the_way);
+}
+
 // The owner has a live X-node, and nobody to ask.
 TEST(DistantAreas, AreNoneIfTheOnlyTieIsOpenAtItsFarEnd) {
   SmallGrid grid(3);
@@ -67,6 +85,26 @@ TEST(DistantAreas, AreNoneIfTheOnlyTieIsOpenAtItsFarEnd) {
   models.at(CenterId{2}).grid.ties.front().circuit.in_service = false;
   const auto run = Federation(models, {.lanes = false}).solve();
   EXPECT_EQ(run->outage("branch-1").no_solution(), peer::REASON_NONE);
+}
+
+TEST(DistantAreas, SayThatTheyAreFrailIfTheyHaveOpposedPlants) {
+  for (const double x_pu : {0.02, -0.02}) {
+    SmallGrid grid(3);
+    grid.set_areas({1, 2, 2});
+    for (const int bus : {1, 2, 3}) {
+      grid.unit(bus, 10);
+      grid.load(bus, 10, 0);
+    }
+    grid.line(1, 2);
+    grid.line(2, 3).x_pu = x_pu;
+    bool has_told = false;
+    const Tamper tamper = [&](google::protobuf::Message& message) {
+      const auto* equivalent = dynamic_cast<peer::Equivalent*>(&message);
+      has_told = has_told || (equivalent != nullptr && equivalent->is_frail());
+    };
+    ASSERT_EQ(Federation(grid, {}, {.tamper = &tamper}).solve()->base().refusal(), peer::REASON_NONE);
+    EXPECT_EQ(has_told, x_pu < 0);
+  }
 }
 
 // Its nose is at 500 MW.

@@ -127,7 +127,6 @@ def test_a_padded_curve_between_two_legal_states_is_connected(program):
     audit(program, "--kept", case, "--only", "branch-13", "--padded", least_solved=2)
 
 
-@open_bug("connected-past-a-turn-among-many-ties")
 def test_many_ties_hide_no_turn_among_tangled_limits(program):
     case = KEPT / "limits-settle-only-by-relaxing/823756.m"
     audit(program, "--kept", case, "--only", "generator-13", "--padded", least_solved=1)

@@ -28,6 +28,7 @@ Newton's steps grew because one outage, `undetermined` before and after, used to
 
 - Every area answers at every state that may be the result, and one link covers all that it was spared.
 - An area with a bus near its nose is never spared. It says so in its equivalent, so no path depends on which answers an owner happens to have.
+- Nobody is spared in an island with [opposed plants](../../bugs/hard-outages/a-spared-plant-touches-its-limit.md). That rule came later, after a wrong answer.
 - My first form measured only the move since the last answer. A neighbour that the outage had taken to its nose was then spared the corrections there. So the area must also lie within 0.004 pu of the base case, which is the dip that a firm area bears.
 - A link is skipped only if its tangents and misses are as short, since two near ends can hide a detour.
 - A spared area's flows are its last answer's, to first order. If it is first asked when a last state is concluded, and a plant has switched, the state is corrected.

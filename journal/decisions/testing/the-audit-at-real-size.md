@@ -133,7 +133,7 @@ The ranges were run again on `c495293e`, which has that cure: no fault in 225,23
 plus 20,000 for each sort before it. **The seeds of this run are those of `RUN` 5, from 1,005,000,000.** If a find is cured, its sort takes `RUN` 6, and then 7.
 The final commit takes `RUN` 10. This was committed before any of them ran. `RUN` 90 and above are for trials.
 
-The cure of 823756 takes `RUN` 8, and the seeds from 1,008,500,000 for networks with stiff links.
+The cure of 823756 takes `RUN` 8.
 
 **A trial on `RUN` 90,** with the solver of `c495293e`, had six faults in the sorts that it finished. It ran all but the padded small networks, one host and the kept cases.
 
@@ -173,10 +173,10 @@ The cure of 823756 takes `RUN` 8, and the seeds from 1,008,500,000 for networks 
 - Of the grafts' 22, 15 are in network 1005200027, and the oracle solves those. That was not traced.
 - `undetermined` is 0.10% on `strained-62k` and 0 on `stitched-62k`, over three snapshots.
 - **201 plants were not run again** for lack of CPU time. The trial had 1.44% `undetermined`, and the doubts that cause most of that still stand among so many.
-- **Of the 268 padded kept cases, 257 ended in the time that was left.** These finds are open. The first two are the same on `c495293e`.
+- **Of the 268 padded kept cases, 257 ended in the time that was left.** All but the first of these finds are open. The first two are the same on `c495293e`.
 
 | Padded kept case | Find |
 |---|---|
-| 823756, `generator-13` | **`connected` in 13 exchanges, though the curve turns at 0.353** (`connected-past-a-turn-among-many-ties`). Unpadded, or padded without the ties, it is solved and not `connected`. The cause was not traced |
+| 823756, `generator-13` | **`connected` in 13 exchanges, though the curve turns at 0.353** [Cured since](../../bugs/hard-outages/a-spared-plant-touches-its-limit.md) |
 | 36870, `branch-13` | The right state, but not `connected`. Not traced |
 | 9915666, 144100, 500336 and 705692 | Some outages are `undetermined` that the oracle solves. Four of the first are solved when run alone, at up to 22 MB each, so I take the cause for the snapshot's budget |

@@ -8,6 +8,7 @@
 #include "solver/area/giving_way.hpp"
 #include "solver/area/jacobian.hpp"
 #include "solver/area/near_nose.hpp"
+#include "solver/area/opposed_plants.hpp"
 #include "solver/area/pieces.hpp"
 #include "solver/area/starts.hpp"
 #include "solver/area/unit_outputs.hpp"
@@ -204,7 +205,8 @@ Settled::Settled(std::shared_ptr<const AreaSolver> solver, std::shared_ptr<const
   if (!scope.has_whole_island()) {
     WeakBuses weak;
     weak.add(intact(equivalent_.scope()));
-    equivalent_.set_is_frail(weak.frailty > least_frailty);
+    equivalent_.set_is_frail(weak.frailty > least_frailty ||
+                             (base_->solver->physics().q_limits && may_have_opposed_plants(*layout_, base_->network)));
   }
 }
 

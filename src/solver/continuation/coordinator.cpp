@@ -8,6 +8,7 @@
 #include "base/spare_threads.hpp"
 #include "solver/algebra/vectors.hpp"
 #include "solver/area/jacobian.hpp"
+#include "solver/area/opposed_plants.hpp"
 #include "solver/codec/path_code.hpp"
 #include "solver/continuation/area_path.hpp"
 #include "solver/continuation/constants.hpp"
@@ -320,6 +321,9 @@ bool Coordinator::must_restart_at(const Position& position) const {
 Task<CheckedPoint> Coordinator::begin(Position position, bool restarts, std::uint64_t draw) {
   slack_range_.reset();
   stops_at_set_points_ = false;
+  if (!restarts && position.area && std::ranges::any_of(parties_->others, &Parties::Party::spared_by)) {
+    has_opposed_plants_ = may_have_opposed_plants(*position.area->problem().layout, position.area->network());
+  }
   Request request{.move = plain_move(), .only_unknown = !restarts};
   if (!restarts && position.parameter == 0) {
     request.move->mutable_newton();
@@ -504,9 +508,9 @@ Task<std::optional<std::vector<peer::LinkAnswer>>> Coordinator::ask_about_link(
   }
   ++exchanges_;
   EquivalentList asked = to.others();
+  const bool spares = may_spare_among(asked);
   for (std::size_t party = 0; party < asked.size(); ++party) {
-    if (!takes_care_ &&
-        is_spared_the_link(parties_->others[party], *from.others()[party], *asked[party], questions[party])) {
+    if (spares && is_spared_the_link(parties_->others[party], *from.others()[party], *asked[party], questions[party])) {
       asked[party] = nullptr;
     }
   }
@@ -611,15 +615,19 @@ Task<PerCenter<peer::Answer>> Coordinator::exchange(const EquivalentList& areas,
   co_return answers;
 }
 
+bool Coordinator::may_spare_among(const EquivalentList& areas) const {
+  return !takes_care_ && !has_opposed_plants_ && show_no_opposed_plants(*parties_, areas);
+}
+
 // Newton's steps in lockstep belong to searches, which leave the curve in every area.
 bool Coordinator::may_spare(const Position& position, const Request& request) const {
   // Where the driver's own area holds no voltage, the smallest plant of another can decide the curve.
   if (position.area && std::ranges::count(position.area->state().modes, Mode::holding) == 0) {
     return false;
   }
-  return !takes_care_ && request.move && !request.move->has_newton() && !request.move->restarts() &&
-         request.asked.empty() && !request.only_unknown && !request.concludes && !request.tests_branch &&
-         position.parameter != 0 && position.parameter != 1 && slack_range_ &&
+  return may_spare_among(equivalents_at(position).areas()) && request.move && !request.move->has_newton() &&
+         !request.move->restarts() && request.asked.empty() && !request.only_unknown && !request.concludes &&
+         !request.tests_branch && position.parameter != 0 && position.parameter != 1 && slack_range_ &&
          !slack_range_->is_spent_at(position.boundary.rbegin()[1]);
 }
 

@@ -195,6 +195,7 @@ class Coordinator {
   Task<CheckedPoint> ask(Position position, Request request, peer::PathAnswer own);
   /// The same for a move that the driver's own area makes as the others do.
   Task<CheckedPoint> ask_in_lockstep(Position position, peer::Move move, std::vector<bool> asked = {});
+  [[nodiscard]] bool may_spare_among(const EquivalentList& areas) const;
   /// Whether the areas that hardly feel it need not be asked.
   [[nodiscard]] bool may_spare(const Position& position, const Request& request) const;
   /// With the request's move on its path.
@@ -227,6 +228,7 @@ class Coordinator {
   bool wants_whole_jacobians_ = false;
   bool wants_exact_jacobians_ = false;
   bool takes_care_ = false;
+  bool has_opposed_plants_ = false;  ///< In its own area, after the outage. Only sought if some area might be spared.
   bool has_left_curve_ = false;
   bool is_a_job_ = false;
   bool concludes_on_the_way_ = true;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <ranges>
 
 #include "solver/algebra/vectors.hpp"
 #include "solver/area/near_nose.hpp"
@@ -61,6 +62,13 @@ bool is_slight(const Parties::Party& party, const Equivalent& area, std::span<co
 }
 
 }  // namespace
+
+bool show_no_opposed_plants(const Parties& parties, const EquivalentList& areas) {
+  return std::ranges::equal(areas, parties.others | std::views::take(areas.size()),
+                            [](const auto& area, const Parties::Party& party) {
+                              return area->path ? !area->answer.has_opposed_plants() : party.spared_by != nullptr;
+                            });
+}
 
 bool may_be_spared(const Parties::Party& party, const Equivalent& area, std::span<const double> boundary) {
   return is_firm(party, area) && is_slight(party, area, difference(boundary, area.boundary));
