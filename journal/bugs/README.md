@@ -550,6 +550,7 @@
 ## Hard outages
 
 - [A nose hides in a dip between two limits](hard-outages/a-nose-hides-in-a-dip.md)
+- [A spared area's plant touched its limit](hard-outages/a-spared-plant-touches-its-limit.md)
 - [A turn on another piece of the curve](hard-outages/a-turn-on-another-piece-of-the-curve.md)
 - [A margin was that of a turn on the way back](hard-outages/a-turn-on-the-way-back.md)
 - [The borders left a public outage undetermined](hard-outages/borders-leave-a-public-outage-undetermined.md)
@@ -576,7 +577,6 @@
 - [At light load, an outage that raises the voltages was called a collapse](hard-outages/light-load-outage-called-a-collapse.md)
 - [Two links passed turns that were not narrow](hard-outages/link-passes-a-narrow-turn.md)
 - [A link rested on a small plant](hard-outages/link-rests-on-a-small-plant.md)
-- [A spared area's plant touched its limit](hard-outages/a-spared-plant-touches-its-limit.md)
 - [Lockstep at doubtful noses fills the cycle](hard-outages/lockstep-at-noses-fills-the-cycle.md)
 - [Lost tie hides two noses](hard-outages/lost-tie-hides-two-noses.md)
 - [A lower root was published after a unit tripped](hard-outages/lower-branch-published-after-a-unit-trips.md)
@@ -844,6 +844,7 @@
 ## Storage
 
 - [A blob took the rows' reserve](storage/a-blob-takes-the-reserve.md)
+- [A refused mark makes a newcomer](storage/a-refused-mark-makes-a-newcomer.md): A replica whose disk was full for a part of its start voted before it had copied what only one sibling held.
 - [The audit log ate the reserve of a full disk](storage/audit-log-eats-the-reserve-of-a-full-disk.md)
 - [A start crawled beside a hanging disk](storage/catch-up-crawls-beside-a-hanging-disk.md)
 - [A start went round in circles beside a disk that had just begun to hang](storage/catch-up-loops-beside-a-disk-that-begins-to-hang.md)

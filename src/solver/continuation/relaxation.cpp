@@ -130,8 +130,12 @@ class PlantTrials {
       }
       // Each party's last trial tells whether it may have more plants, and whether such a one can hold the island.
       const std::span last = std::span(trials).last(parties_.size());
-      if (round == 0 && std::ranges::none_of(last, [](const Trial& each) { return static_cast<bool>(each.settled); })) {
+      const auto has_settled = [](const Trial& each) { return static_cast<bool>(each.settled); };
+      if (round == 0 && std::ranges::none_of(last, has_settled)) {
         co_return Regained{.is_thorough = std::ranges::none_of(last, &Trial::has_plant)};
+      }
+      if (std::ranges::none_of(trials, has_settled)) {
+        co_return Regained{};  // Such a round shows nothing of the level.
       }
       parties_.clear();
       for (const Trial& trial : last | std::views::filter(&Trial::has_plant)) {
