@@ -845,6 +845,7 @@
 
 - [A blob took the rows' reserve](storage/a-blob-takes-the-reserve.md)
 - [A refused mark makes a newcomer](storage/a-refused-mark-makes-a-newcomer.md): A replica whose disk was full for a part of its start voted before it had copied what only one sibling held.
+- [An erased solution lingers in memory](storage/an-erased-solution-lingers-in-memory.md): For up to 10 s after retention had erased a solution, a replica that had just read it still served it, while its siblings said 410.
 - [The audit log ate the reserve of a full disk](storage/audit-log-eats-the-reserve-of-a-full-disk.md)
 - [A start crawled beside a hanging disk](storage/catch-up-crawls-beside-a-hanging-disk.md)
 - [A start went round in circles beside a disk that had just begun to hang](storage/catch-up-loops-beside-a-disk-that-begins-to-hang.md)

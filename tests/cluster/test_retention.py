@@ -42,6 +42,19 @@ def test_each_center_erases_what_is_past_its_own_limits_and_never_the_latest(pro
             program.succeed("backup", "--config", each.command[-1], tmp_path / f"backup-{each.center}")
 
 
+def test_a_solution_that_was_just_read_is_gone_once_it_is_erased(program, study, tmp_path):
+    federation = split(program, study, tmp_path)
+    for file in (tmp_path / "centers/area-2").glob("replica-*.toml"):
+        file.write_text(f"{file.read_text()}[retention]\n{LIMITS['area-2']}\n")
+    with federation.running():
+        replicas = [each for each in federation.replicas if each.center == "area-2"]
+        publish(federation, 1, 1)
+        assert [each.call("GET", "/v1/solutions/1/area").status for each in replicas] == [200] * 3
+        publish(federation, 2, 2)
+        wait_until(lambda: all(blobs(each) == 7 for each in replicas), "old blobs are gone")
+        assert [each.call("GET", "/v1/solutions/1/area").status for each in replicas] == [410] * 3
+
+
 def test_a_backup_succeeds_while_retention_erases_what_it_is_copying(program, study, tmp_path):
     federation = split(program, study, tmp_path / "federation")
     for file in federation.folder.glob("centers/area-1/replica-*.toml"):

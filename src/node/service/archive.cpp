@@ -93,6 +93,10 @@ void Archive::solution(const ledger::Entry& entry, Answered<std::shared_ptr<cons
     };
     fetch(record.assessment(), what, then<Blob>(loaded, std::move(read)));
   };
+  if (context_.store.has_expired(SnapshotId{record.snapshot()})) {
+    load(done);  // The answer must not depend on what this replica has read lately.
+    return;
+  }
   solutions_.get(SnapshotId{record.snapshot()}, load, std::move(done));
 }
 
