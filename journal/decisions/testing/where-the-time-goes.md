@@ -263,3 +263,16 @@ Three pairs of whole runs took 39, 37 and 44 CPU-s, and 46, 42 and 41. So a wind
 **Wrong guesses.** I expected replicas to repeat work, and then the sparse kernels to lack wide vectors. Neither wider vectors nor newer instructions gain anything, so the code outside the lanes seems to wait for memory.
 
 **The aims of 0.3 for `faults-65k` and 0.6 for `stitched-62k` stay missed.** No function has over 7% of the time, and tuning has about 1% left in any one of them. Halving the time takes fewer passes over whole areas, above all in the hard outages.
+
+## The release: `2a24da06`, one machine
+
+[The ratios](speed-of-0-9-0.md) have their own page. These are the last replica's ends of the phases in the median run's slowest snapshot, in seconds.
+
+| Study | Opened | Base | Equivalents | Outages | Sealed | Decided | Idle | Times the limit |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `stitched-62k` | 0.02 | 0.12 | 0.16 | 0.92 | 0.98 | 0.99 | 37% | 2.5 |
+| `strained-62k` | 0.03 | 0.23 | 0.26 | 2.84 | 2.91 | 2.92 | 21% | 4.9 |
+| `faults-65k` | 0.03 | 0.21 | 0.25 | 10.89 | 11.31 | 11.33 | 10% | 3.5 |
+| `members-120` | 0.21 | 0.52 | 0.81 | 5.30 | 5.73 | 5.97 | 32% | 3.3 |
+
+The outages are three quarters or more of each. In the two studies with a third of the cores idle, the longest hard outage probably sets the end.
