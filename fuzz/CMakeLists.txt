@@ -13,6 +13,7 @@ find_path(HDF5_HEADERS hdf5.h PATH_SUFFIXES hdf5/serial REQUIRED)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp ../src/base/*.cpp ../src/grid/formats/*.cpp ../src/grid/model/*.cpp
      ../src/grid/stored/*.cpp ../src/solver/codec/*.cpp)
 add_executable(fuzz ${sources} ../src/grid/diagnosis/review.cpp ../src/api/event_id.cpp ../src/api/http.cpp
+               ../src/api/constraints/elements.cpp ../src/api/constraints/request.cpp
                ../src/api/json_reader.cpp ../src/api/json_writer.cpp ../src/api/studies/request.cpp
                ../src/node/settings/shared_settings.cpp ../src/node/settings/toml_table.cpp)
 target_include_directories(fuzz PRIVATE ../src ../build)
@@ -21,5 +22,6 @@ target_compile_options(fuzz PRIVATE -O1 -g1 -fsanitize=fuzzer,address,undefined 
 target_compile_definitions(fuzz PRIVATE _GLIBCXX_ASSERTIONS SEEDS="${PROJECT_SOURCE_DIR}/seeds")
 target_link_options(fuzz PRIVATE -fsanitize=fuzzer,address,undefined)
 target_link_directories(fuzz PRIVATE ../build/src/solver ../build/proto)
-target_link_libraries(fuzz PRIVATE tieline_solver tieline_proto absl::strings absl::time crypto CURL::libcurl
-                      Eigen3::Eigen hwy::hwy matio protobuf::libprotobuf spdlog::spdlog tomlplusplus::tomlplusplus z)
+target_link_libraries(fuzz PRIVATE tieline_solver tieline_proto absl::flat_hash_map absl::strings absl::time crypto
+                      CURL::libcurl Eigen3::Eigen hwy::hwy matio protobuf::libprotobuf spdlog::spdlog
+                      tomlplusplus::tomlplusplus z)

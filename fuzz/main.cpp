@@ -18,6 +18,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       {"named-outages", fuzz_named_outages},
       {"query", fuzz_query},
       {"study", fuzz_study},
+      {"acknowledgement", fuzz_acknowledgement},
       {"settings", fuzz_settings},
       {"codes", fuzz_codes},
   };

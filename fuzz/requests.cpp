@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <tuple>
 
+#include "api/constraints/request.hpp"
 #include "api/event_id.hpp"
 #include "api/http.hpp"
 #include "api/studies/request.hpp"
@@ -37,6 +38,13 @@ void fuzz_study(std::string_view input) {
   const std::string body(input);
   read_or_refuse([&] { return api::read_study_request(body, members, CenterId{1}); });
   read_or_refuse([&] { return api::read_advisory_setting(body); });
+}
+
+void fuzz_acknowledgement(std::string_view input) {
+  const std::string text(input);
+  read_or_refuse([&] { return api::read_acknowledgement({.body = text}); });
+  read_or_refuse([&] { return api::read_acknowledgement({.id = "0123456789abcdef", .body = text}); });
+  read_or_refuse([&] { return api::read_acknowledgement({.id = text, .body = R"({"snapshot": 1})"}); });
 }
 
 }  // namespace tieline

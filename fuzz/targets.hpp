@@ -13,6 +13,7 @@ void fuzz_named_outages(std::string_view input);
 
 void fuzz_query(std::string_view input);
 void fuzz_study(std::string_view input);
+void fuzz_acknowledgement(std::string_view input);
 
 void fuzz_settings(std::string_view input);
 
