@@ -20,4 +20,7 @@ target_compile_options(tieline_solver PRIVATE -ftree-vectorize)
 if(CMAKE_CXX_FLAGS MATCHES "sanitize=.*(address|undefined)")
   set_source_files_properties(batch/kernels.cpp PROPERTIES COMPILE_OPTIONS
     "-fno-sanitize=null,alignment,pointer-overflow,object-size,bounds;-fno-sanitize-address-use-after-scope")
+  # Eigen would align these files' blocks by hand, and they share its templates with files that take malloc's.
+  set_source_files_properties(area/opposed_plants.cpp batch/correction.cpp PROPERTIES
+    COMPILE_DEFINITIONS EIGEN_MALLOC_ALREADY_ALIGNED=1)
 endif()
