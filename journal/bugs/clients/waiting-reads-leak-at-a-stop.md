@@ -10,3 +10,11 @@ queue, so only a stop left the cycle. No answer was affected, but it fails `make
 **Fix.** The router owns the queues. It costs nothing.
 
 **Test.** `tests/cluster/test_every_route_at_once.py` under `make sanitize`. It shows the leak only if reads are waiting at the stop.
+
+## Again, in the desk
+
+In 0.9.0, two seeds of `AlarmStorm` left 170 kB each. A reader that waits for the next pass keeps the desk alive, and the desk owned the list of those readers.
+The running pass now owns that list.
+
+**A wrong guess.** `AnswerCache` owned the callers of a load in the same way, and was cured first. The leak stayed. That cure is kept, since its cycle can arise too, and
+`tests/node/answers_test.cpp` tests it. The desk's shows only under `make sanitize`.

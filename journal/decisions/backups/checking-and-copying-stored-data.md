@@ -67,3 +67,8 @@ A center that was once restored from backups lacks some solutions for ever, and 
 libFuzzer with the address and undefined-behaviour sanitizers, and the rule that accepted input survives being written
 and read again, found nothing: 1.9 million cases, 0.8 million snapshots and 1.9 million outage lists in 7 minutes each,
 and 0.8 million URL queries in 2.
+
+Version 0.9.0 (2a24da06) had three minutes for each of eleven parsers on a busy machine, from seed 90123: 2.5 million inputs, and no failure. No seed had a relief or a shared study,
+and nothing fed the reader of acknowledgements, so those were added. Most mutations of a request are no longer JSON: 109 of the 526 inputs that were kept got as far as a study's members. So each of the two readers
+also got 8,000 sound objects with odd values. The importer took 2,700 damaged files (seed 90121), and 600 with `--area` (90122), without a failure. CGMES was not among them,
+and of the replica's settings only those that siblings inherit are fuzzed.

@@ -19,3 +19,28 @@ again, so it has passed only under the thread sanitizer.
 
 **Not explained.** The very first run of the new test, on a build with uncommitted changes, was still in one of its waits after 100 s, and its logs were lost.
 Some 50 later runs passed.
+
+## Version 0.9.0
+
+A model that wrote none of it built 2a24da06 with the address and undefined-behaviour sanitizers, partly at `-O1`. The reader of acknowledgements had been moved to
+a file of its own. The machine's load was 100 to 300, so time allowed only a sample. That program defines no `operator new`, so its own heap hides
+nothing. Highway pads a `LaneArray`, though, so a small overrun of one may not show.
+
+| Run | Result |
+|---|---|
+| All 316 C++ tests of the API, algebra, grid and node | Two seeds of `AlarmStorm` [leaked at a stop](../../bugs/clients/waiting-reads-leak-at-a-stop.md#again-in-the-desk) |
+| 92 of the 1,057 tests of the solver and of malformed messages, drawn at random | Three reports from Eigen, as below. Two ran out of time |
+| 132 tests of studies, 3 of rounds | No report |
+| 204 Python tests: constraints, alarms, reliefs, shared studies, estimates, detours, two sites, hubs, every route at once, the main job, two of upgrades | No report. Four failed: one lacked a program that was not yet linked, and the others were not traced. All four pass on a plain build |
+| After the cures: the API's 66 C++ tests, 32 Python tests of constraints, 101 kept cases, 19 named random networks | No report. 11 kept cases ran out of their 60 s |
+
+**Eigen freed a block in another way than it had taken it.** Most files use Eigen with `EIGEN_DONT_VECTORIZE`, and `correction.cpp` and `opposed_plants.cpp` do not. The linker mixes
+their templates. In a plain build both settings use `malloc` and `free`, so no release was affected. Under the address sanitizer the vectorised one aligns blocks by hand, and read
+8 bytes before a block of the other's. Those two files now take `malloc`'s blocks there too, which leaves the plain program as it was. One setting for all files would be the better cure, and is needed before any
+build for AVX. It may change the last bits of results, so it was not made at a release. `solve_study --kept` of `limits-settle-only-by-relaxing/2204412.m` showed the report, and no longer does.
+
+**Not run.** The thread sanitizer, whose build did not finish, so it has seen nothing of this version. The tests of the ledger, store, privacy and synthesis, nearly all of rounds, the importer's,
+most of upgrades, and the Python tests with delegates. Tests of an upgrade copy the program, which is about 1 GB when sanitized, and nearly filled the disk.
+
+**On two cores,** with a plain build of that commit on the same busy machine, 113 C++ tests and 287 Python tests ended as expected. They include every test that is new since c495293e, but not all
+whose helpers changed.
