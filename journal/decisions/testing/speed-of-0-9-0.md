@@ -1,6 +1,6 @@
 # The speed of 0.9.0
 
-> The release beside 0.8.0 and the first version, on the known studies and on five that nothing was tuned to. It is 1.4 to 6 times as fast as 0.8.0, and misses most of what was asked.
+> The release beside 0.8.0 and the first version, on the known studies and on five that nothing was tuned to. It is 1.2 to 6 times as fast as 0.8.0, and misses most of what was asked.
 
 Each pair ran alternately, three times, on 32 cores that ran nothing else. [Performance](../../../docs/performance.md#on-one-machine) has the commands and each run's slowest snapshot.
 
@@ -13,8 +13,13 @@ Each pair ran alternately, three times, on 32 cores that ran nothing else. [Perf
 | Its median snapshot | 0.59 | 0.6 | | | 0.58 |
 | `faults-65k` | 0.52 | 0.3 | 0.54 | 0.35 | 0.54 |
 | `members-120` | 0.27 | 0.25 | 0.21 | | 0.255 |
+| `continent-250k` | 0.65 | 0.4 | 0.57 | 0.4 | 0.71 at `3f79856e` |
+| `stitched-62k`, all outages | 0.64 | 0.4 | 0.65 | 0.4 | 0.68 at `3f79856e` |
+| `europe-13k` | 0.83 | | 1.0 | | 0.89 at `3f79856e` |
 
-So the last day's changes gained nothing here that these runs can tell from noise. A larger cache of factors had taken a sixth off the slow strained snapshot on four cores. On 32 it has 74 CPU-s, for 73.
+The first pair of runs of the last three was disturbed by the host.
+
+So the last day's changes gained nothing in the first four that these runs can tell from noise. A larger cache of factors had taken a sixth off the slow strained snapshot on four cores. On 32 it has 74 CPU-s, for 73.
 What they did gain is in the tail of other studies: [two outages of `areas-70k`](../hard-outages/the-busiest-centers.md), and [a refusal](../hard-outages/what-a-cluster-repeats.md).
 
 The commits after `2a24da06` cure bugs, and were not timed.

@@ -180,3 +180,30 @@ The cure of 823756 takes `RUN` 8.
 | 823756, `generator-13` | **`connected` in 13 exchanges, though the curve turns at 0.353** [Cured since](../../bugs/hard-outages/a-spared-plant-touches-its-limit.md) |
 | 36870, `branch-13` | The right state, but not `connected`. Not traced |
 | 9915666, 144100, 500336 and 705692 | Some outages are `undetermined` that the oracle solves. Four of the first are solved when run alone, at up to 22 MB each, so I take the cause for the snapshot's budget |
+
+## Run 10, of the release
+
+It was of `e69ac0e6`, whose solver is the release's. After a second reading, a round of trials in which no plant settled no longer lifts a doubt. No case is known that needed that, so it has no test.
+
+| Sort | Cases | Faults | `undetermined` |
+|---|--:|--:|--:|
+| Small | 687,899 | 0 | 0.18% |
+| Narrow ranges | 8,635 | 0 | 0.24% |
+| Feeders | 20,365 | 0 | 0.67% |
+| Named | 173,868 | 0 | 2.69% |
+| Small, padded | 35,932 | 0 | 0.22% |
+| Narrow, padded | 2,016 | 0 | 0.45% |
+| Feeders, padded | 5,095 | 0 | **2.16%** |
+| 33 working plants | 8,948 | 0 | 0.13% |
+| 201 working plants | 2,497 | 0 | **1.80%** |
+| 40 members | 33,869 | 0 | 0.08% |
+| Grafts on five hosts | 4,782 | 1 | 0.46% |
+
+The padded kept cases were stopped with 17 still running and some not begun. Four of them leave 23 solvable outages `undetermined`, and 36870 lacks `connected` as is known.
+
+**The fault is open.** In graft 1010240001 on `case2383wp`, `generator-253` is 1.1e-4 pu from the curve's end, with a bus at 0.551 pu. It is within 1e-6 pu if it is solved alone, without the lanes, or by `c495293e`.
+Bisecting leads to `cd5fcb0b`, which changes the order of sums in narrow products. That code reads right, so rounding probably picks between two paths, one of which ends too early. That is a guess. Taking the commit out
+would hide the case and cure nothing. A test that expects the failure would hang on the width of the processor's vectors, so there is none.
+
+The second reader also named claims that nothing checks, with no failing case: a plant counts as firm if it moves under half its range, however near its limit (`6240fc0e`); a lost unit is weighed without its share of the slack (`1b29844a`);
+a trial that seems to lack nothing is passed over, yet the search counts as thorough (`bd8a14ae`); and a span allows an unseen draw of 0.05 pu.

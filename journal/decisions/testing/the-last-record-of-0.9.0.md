@@ -102,3 +102,19 @@ Side by side, `c495293e` then failed alike, and `2a24da06` passed with a snapsho
 - Anything after `2a24da06`, which includes later cures in the solver and in catching up, and anything on a quiet machine.
 - Delegates across a wide area, a takeover with `--accept-loss`, reliefs, an estimate's accuracy, and the kinds of fault that these seeds did not draw.
 - What the record cannot see: what crosses between centers, missing syncs, full disks, retention, DC lines, named and imported models, the settled stage and amendments.
+
+## Repeated on the release's code
+
+All nine seeds ran again on `71f5b89e`, at a load of 45 to 130: 487,000 calls and 184 faults. The author of two of the last cures ran them and read the complaints, so this reading is not independent.
+No answer was wrong, no center was wrongly blamed, and no snapshot was refused for a minority, also among 36 members. Eight scripts ran again and held: all six heavy ones, and the two that had failed or given up under load.
+
+| Complaint | Reading |
+|---|---|
+| A shared study had other tie flows at two centers (9102) | **Real, and open.** Two attempts were handed round during pauses, and a center had changed its forecast between them. Each result names its forecasts. It is in the known issues |
+| A shared study differed from its asker's (9102, 9105) | The two of 9102 were `pending` for a moment, as the manual allows. The four of 9105 that were printed also differ in their `state` |
+| An acknowledgement was lost, in 7 reads (9104) | The alarm that was traced came from a late estimate of 161, was acknowledged, and ended. Solution 161 then raised a new one, as it should. The rule expects a count of raisings that a new alarm begins again. The handovers had every acknowledgement |
+| A parted replica confirmed a write (9103) | It was the backup, 10 ms before the command of the takeover returned. The standbys had presumably begun to serve, under names that the record still took for cut off |
+| 87 studies failed, and 244 estimates did not come (9102, 9105 to 9107) | Those that were printed were `late`. Snapshots left no rest. It is in the known issues |
+| Lone IDs got no estimate (9104, 9105, 9109) | By design |
+
+The checker's rules were not changed for these.
