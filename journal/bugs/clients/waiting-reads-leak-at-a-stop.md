@@ -14,7 +14,9 @@ queue, so only a stop left the cycle. No answer was affected, but it fails `make
 ## Again, in the desk
 
 In 0.9.0, two seeds of `AlarmStorm` left 170 kB each. A reader that waits for the next pass keeps the desk alive, and the desk owned the list of those readers.
-The running pass now owns that list.
+It happens only as the process ends, and shows only under `make sanitize`.
 
-**A wrong guess.** `AnswerCache` owned the callers of a load in the same way, and was cured first. The leak stayed. That cure is kept, since its cycle can arise too, and
-`tests/node/answers_test.cpp` tests it. The desk's shows only under `make sanitize`.
+**It is open.** `experiments/heap/waiting-callers-go-with-their-pass.patch`, against `a913dfd5`, lets the running pass own that list, and ends the leak. It landed, and was taken out: GCC 12 then
+warns of an uninitialised value in `AnswerCache::has`, which fails the strict build. It had been built only under the sanitizers.
+
+**A wrong guess.** `AnswerCache` owns the callers of a load in the same way, and was cured first. The leak stayed. The patch has that cure too, since its cycle can also arise.

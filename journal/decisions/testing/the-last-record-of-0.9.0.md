@@ -103,9 +103,10 @@ Side by side, `c495293e` then failed alike, and `2a24da06` passed with a snapsho
 - Delegates across a wide area, a takeover with `--accept-loss`, reliefs, an estimate's accuracy, and the kinds of fault that these seeds did not draw.
 - What the record cannot see: what crosses between centers, missing syncs, full disks, retention, DC lines, named and imported models, the settled stage and amendments.
 
-## Repeated on the release's code
+## A second run
 
-All nine seeds ran again on `71f5b89e`, at a load of 45 to 130: 487,000 calls and 184 faults. The author of two of the last cures ran them and read the complaints, so this reading is not independent.
+This was meant to check the last cures, but their build had failed unnoticed, and the folder still had the program of `2a24da06`. So it is a second run of that.
+All nine seeds ran, at a load of 45 to 130: 487,000 calls and 184 faults. The author of two of the last cures ran them and read the complaints, so this reading is not independent.
 No answer was wrong, no center was wrongly blamed, and no snapshot was refused for a minority, also among 36 members. Eight scripts ran again and held: all six heavy ones, and the two that had failed or given up under load.
 
 | Complaint | Reading |

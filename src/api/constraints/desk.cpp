@@ -57,14 +57,9 @@ void Desk::review() {
   });
 }
 
-std::shared_ptr<Desk::Waiting> Desk::waiting() const {
-  return is_passing_ && !waiting_.expired() ? waiting_.lock() : std::make_shared<Waiting>();
-}
-
 void Desk::update(bool allow_stale, Answered<Edition> done) {
-  const std::shared_ptr<Waiting> next = waiting();
-  next->readers.push_back({allow_stale, std::move(done)});
-  start_pass(*next);
+  readers_.push_back({allow_stale, std::move(done)});
+  start_pass();
 }
 
 void Desk::live(bool allow_stale, const Answered<LiveList>& done) {
@@ -96,9 +91,8 @@ void Desk::live(bool allow_stale, const Answered<LiveList>& done) {
 }
 
 void Desk::acknowledge(AcknowledgementRequest request, Answered<Acknowledged> done) {
-  const std::shared_ptr<Waiting> next = waiting();
-  next->writers.push_back({std::move(request), std::move(done)});
-  start_pass(*next);
+  writers_.push_back({std::move(request), std::move(done)});
+  start_pass();
 }
 
 void Desk::handover(WallTime since, const Answered<Handover>& done) {

@@ -83,15 +83,8 @@ class Desk : public std::enable_shared_from_this<Desk> {
     std::vector<AcknowledgementResult> results;
   };
 
-  /// For the next pass. The running one owns them, since they may own the desk and a stop drops that pass.
-  struct Waiting {
-    std::vector<Reader> readers;
-    std::vector<Writer> writers;
-  };
-
   void update(bool allow_stale, node::Answered<Edition> done);
-  [[nodiscard]] std::shared_ptr<Waiting> waiting() const;
-  void start_pass(Waiting& waiting);
+  void start_pass();
   /// Once a second.
   void review();
 
@@ -102,7 +95,8 @@ class Desk : public std::enable_shared_from_this<Desk> {
   std::shared_ptr<Sources> sources_;
   Edition known_;
   bool is_passing_ = false;
-  std::weak_ptr<Waiting> waiting_;
+  std::vector<Reader> readers_;  ///< For the next pass, like the next.
+  std::vector<Writer> writers_;
   int seconds_behind_ = 0;
   std::optional<Instant> unreadable_since_;  ///< Of a solution that holds up the later ones.
 };

@@ -40,13 +40,11 @@ Refusal without_majority() {
 /// Its steps follow each other as they stand here.
 class Desk::Pass : public std::enable_shared_from_this<Pass> {
  public:
-  Pass(std::shared_ptr<Desk> desk, Waiting& waiting)
+  explicit Pass(std::shared_ptr<Desk> desk)
       : desk_(std::move(desk)),
-        readers_(std::exchange(waiting.readers, {})),
-        writers_(std::exchange(waiting.writers, {})),
-        edition_(desk_->known_) {
-    desk_->waiting_ = next_;
-  }
+        readers_(std::exchange(desk_->readers_, {})),
+        writers_(std::exchange(desk_->writers_, {})),
+        edition_(desk_->known_) {}
 
   void begin() {
     store_.sync_with_siblings(node::within(siblings_awaited_for, runtime_, [self = shared_from_this()](Saved synced) {
@@ -335,9 +333,9 @@ class Desk::Pass : public std::enable_shared_from_this<Pass> {
   }
 
   void end() {
-    runtime_.after({}, [desk = desk_, next = next_] {
+    runtime_.after({}, [desk = desk_] {
       desk->is_passing_ = false;
-      desk->start_pass(*next);
+      desk->start_pass();
     });
   }
 
@@ -348,7 +346,6 @@ class Desk::Pass : public std::enable_shared_from_this<Pass> {
   store::ReplicatedStore& store_ = desk_->store_;
   std::vector<Reader> readers_;
   std::vector<Writer> writers_;
-  std::shared_ptr<Waiting> next_ = std::make_shared<Waiting>();
   Edition edition_;
   bool is_saved_ = true;
   bool is_inbox_written_ = false;
@@ -358,10 +355,10 @@ class Desk::Pass : public std::enable_shared_from_this<Pass> {
   Shared<Constraints> solution_;      ///< The draft's.
 };
 
-void Desk::start_pass(Waiting& waiting) {
-  if (!is_passing_ && !(waiting.readers.empty() && waiting.writers.empty())) {
+void Desk::start_pass() {
+  if (!is_passing_ && !(readers_.empty() && writers_.empty())) {
     is_passing_ = true;
-    std::make_shared<Pass>(shared_from_this(), waiting)->begin();
+    std::make_shared<Pass>(shared_from_this())->begin();
   }
 }
 

@@ -77,9 +77,7 @@ class AnswerCache {
 
   /// Whether `get` would do without a load of its own.
   [[nodiscard]] bool has(const Key& key) const {
-    const auto loading = state_->loading.find(key);
-    return (loading != state_->loading.end() && !loading->second.expired()) ||
-           std::ranges::count(state_->kept, key, &Kept::first) > 0;
+    return state_->loading.contains(key) || std::ranges::count(state_->kept, key, &Kept::first) > 0;
   }
 
   void get(const Key& key, const std::function<void(Answered<Shared>)>& load, Answered<Shared> done) {
@@ -88,34 +86,29 @@ class AnswerCache {
       done(kept->second);
       return;
     }
-    if (const auto waiting = state_->loading[key].lock()) {
-      waiting->push_back(std::move(done));
-      return;
+    auto& waiting = state_->loading[key];
+    waiting.push_back(std::move(done));
+    if (waiting.size() == 1) {
+      load([state = state_, &runtime = runtime_, key](const Answer<Shared>& answer) {
+        const auto callers = std::move(state->loading.extract(key).mapped());
+        if (const auto* value = std::get_if<Shared>(&answer)) {
+          keep(state, runtime, key, *value);
+        }
+        for (const auto& caller : callers) {
+          caller(answer);
+        }
+      });
     }
-    const auto waiting = std::make_shared<Callers>();
-    waiting->push_back(std::move(done));
-    state_->loading[key] = waiting;
-    load([state = state_, &runtime = runtime_, key, waiting](const Answer<Shared>& answer) {
-      state->loading.erase(key);
-      if (const auto* value = std::get_if<Shared>(&answer)) {
-        keep(state, runtime, key, *value);
-      }
-      for (const auto& caller : std::exchange(*waiting, {})) {
-        caller(answer);
-      }
-    });
   }
 
  private:
   using Kept = std::pair<Key, Shared>;
-  using Callers = std::vector<Answered<Shared>>;
 
   struct State {
     std::size_t capacity = 0;
     Duration lifetime{};
     std::list<Kept> kept;  ///< Most recently used first.
-    /// A load owns its callers, since they may own this cache and a stop drops the load unanswered.
-    std::map<Key, std::weak_ptr<Callers>> loading;
+    std::map<Key, std::vector<Answered<Shared>>> loading;
   };
 
   static void keep(const std::shared_ptr<State>& state, Runtime& runtime, const Key& key, Shared value) {
