@@ -119,3 +119,13 @@ No answer was wrong, no center was wrongly blamed, and no snapshot was refused f
 | Lone IDs got no estimate (9104, 9105, 9109) | By design |
 
 The checker's rules were not changed for these.
+
+## On the release's code
+
+Four of the seeds ran on `376a3d07`: 9101, 9103, 9104 and 9109, with 196,000 calls and 92 faults. The scenes with delegates and slow links did not. The author of two of the last cures ran and read them.
+Nothing confirmed was lost, and no solution was wrong or refused for a minority. The checker complained of these:
+
+- A shared estimate differed between two centers. A tie between its two absent centers carried 148 MW in one and was open in the other. Two attempts had probably used the equivalents of different solutions. That was not traced.
+- A shared study had another `state` at one replica, during a cut.
+- The backup answered as sure within 20 ms of a takeover's return, as in the second run.
+- Three lone IDs got no estimate.
