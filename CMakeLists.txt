@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(tieline VERSION 0.9.0 LANGUAGES C CXX)
+project(tieline VERSION 0.10.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)

@@ -27,9 +27,9 @@ CTEST = ctest --test-dir build --parallel $(JOBS) --output-on-failure --no-tests
 PYTEST = $(PYTHON) -m pytest --numprocesses=auto --dist=loadgroup --max-worker-restart=0 --durations=20
 CPP_FILES = $(shell find $(wildcard src tests bench experiments fuzz) -name '*.cpp' -o -name '*.hpp')
 IMPORTER := build/lib/tieline/importer
-LAST_RELEASE := fc607054
-LAST_VERSION := 0.8.0
-PREVIOUS := build/lib/tieline/protocol-9/tieline
+LAST_RELEASE := 81aec8c3
+LAST_VERSION := 0.9.0
+PREVIOUS := build/lib/tieline/protocol-10/tieline
 # The same without the patch, for the tests of an upgrade.
 RELEASED := build/released/tieline
 HAS_HISTORY := $(shell git rev-parse --quiet --verify '$(LAST_RELEASE)^{commit}' 2>/dev/null)
@@ -51,9 +51,9 @@ build: $(if $(IS_UPGRADE),previous)
 previous: $(if $(HAS_HISTORY),$(PREVIOUS))
 	@test -f $(PREVIOUS) || echo "Without commit $(LAST_RELEASE), replicas of $(LAST_VERSION) can only upgrade all at once." >&2
 
-$(PREVIOUS): packaging/previous-release.patch
+$(PREVIOUS):
 	rm -rf build/lib/tieline/protocol-*
-	scripts/build-last-release $(LAST_RELEASE) $(@D) $<
+	scripts/build-last-release $(LAST_RELEASE) $(@D)
 
 released: $(if $(HAS_HISTORY),$(RELEASED)) previous
 

@@ -3,7 +3,7 @@
 namespace tieline::ledger {
 
 Protocol own_protocol() {
-  return 10;
+  return 11;
 }
 
 }  // namespace tieline::ledger

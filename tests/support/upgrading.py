@@ -16,7 +16,7 @@ from harness.federation import Program, now
 from harness.replica import PATIENCE_S, at_once, wait_until
 
 ROOT = Path(__file__).resolve().parents[2]
-PROTOCOL = 10
+PROTOCOL = 11
 LAST_RELEASE = ROOT / "build/released/tieline"
 PREVIOUS = ROOT / f"build/lib/tieline/protocol-{PROTOCOL - 1}"
 

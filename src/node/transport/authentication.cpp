@@ -5,10 +5,8 @@
 namespace tieline::node {
 namespace {
 
-/// Programs up to release 0.8.0 speak two.
-std::string versions_text(ledger::Protocol first, std::uint32_t later = 0) {
-  return later == 0 ? fmt::format("protocol version {}", first)
-                    : fmt::format("protocol versions {} to {}", first, first + later);
+std::string version_text(ledger::Protocol protocol) {
+  return fmt::format("protocol version {}", protocol);
 }
 
 }  // namespace
@@ -65,19 +63,19 @@ std::optional<std::string> Authentication::compare(ReplicaId peer, const Connect
     other_protocols_.erase(peer);
     return founding_.compare(peer, greeting, *greeter_);
   }
-  const std::string& theirs = other_protocols_[peer] = versions_text(greeting.protocol(), greeting.later_protocols());
+  const std::string& theirs = other_protocols_[peer] = version_text(greeting.protocol());
   if (is_trusted(peer, connection)) {
     greeter_->found_incompatible(peer, greeting);
   }
   return fmt::format("{} supports {}, and {} {}", config_.federation.name_of(peer), theirs,
-                     config_.federation.name_of(config_.self), versions_text(ledger::own_protocol()));
+                     config_.federation.name_of(config_.self), version_text(ledger::own_protocol()));
 }
 
 std::vector<std::string> Authentication::disputes() const {
   std::vector<std::string> found = founding_.disputes();
   for (const auto& [protocols, names] : names_by_difference(other_protocols_, config_.federation)) {
     found.push_back(fmt::format("the program at {} supports {}, and this one {}, so they cannot connect", names,
-                                protocols, versions_text(ledger::own_protocol())));
+                                protocols, version_text(ledger::own_protocol())));
   }
   return found;
 }
