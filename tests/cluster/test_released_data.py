@@ -166,10 +166,14 @@ def test_archive_refuses_a_folder_that_an_earlier_version_is_using(program, stop
     program.succeed(*words)
 
 
-def test_the_live_list_has_an_alarm_for_each_element_that_the_releases_last_solution_violates(stopped):
+def test_the_live_list_has_an_alarm_for_each_element_that_the_releases_last_solution_violates(release, stopped):
+    has_warnings = release.name == "0.9.0.tar.xz"  # No earlier release has stored any.
     with stopped.running() as federation:
         for replica in federation.one_per_center():
             live, area = replica.get("/v1/constraints"), replica.get("/v1/solutions/latest/area")
             alarmed = {(row["kind"], row["element"]) for row in live["constraints"] if row["level"] != "warning"}
             assert alarmed == {(found["kind"], found["element"]) for found in area["violations"]}
-            assert (live["alarms"]["unacknowledged"] >= len(alarmed), live["warns_after_outages"]) == (True, False)
+            assert (live["alarms"]["unacknowledged"] >= len(alarmed), live["warns_after_outages"]) == (
+                True,
+                has_warnings,
+            )
