@@ -1,8 +1,11 @@
-"""Solutions and forecasts of release 0.7.0 keep their meaning."""
+"""Solutions and forecasts of releases 0.7.0 and 0.8.0 keep their meaning."""
+
+import json
 
 import pytest
 from released_copies import federation_on, unpack
 from released_scenes import FORECAST_FOR, SCENES, TAKEN_BACK_FOR
+from released_scenes_of_0_8 import MEASURED_AT, mvar_of_units
 from scene import Scene, with_table
 
 WITH_A_MILL_FIRST = with_table("load", ["name,bus,p_mw,q_mvar", "Mill,Vale,1,0", "Homes,Town,80,0", "Barn,Farm,20,0"])
@@ -35,6 +38,22 @@ def test_each_solution_keeps_the_rules_that_solved_it(program, tmp_path):
         slack_mw, shed_mw = slack_and_shed_mw(2)
         assert slack_mw > 50 and shed_mw == 30
         assert slack_and_shed_mw(1) == (0, 0)
+
+
+def test_a_plants_units_keep_the_shares_that_they_were_given(program, tmp_path):
+    with opened(program, "remote_plants", tmp_path, "--settle") as federation:
+        replica, then = federation.replicas[0], json.loads((tmp_path / "released/mvar.txt").read_text())
+        assert federation.publish(2, federation.snapshot_files(1)).solution
+        assert mvar_of_units(replica, 2) != pytest.approx(then, abs=1)
+        assert mvar_of_units(replica, 1) == pytest.approx(then, abs=1e-6)
+
+
+def test_a_confirmed_submission_is_the_same_under_later_rules(program, tmp_path):
+    with opened(program, "unit_without_a_range", tmp_path) as federation:
+        replica, path = federation.replicas[0], f"/v1/snapshots/1?measured_at={MEASURED_AT}"
+        readings = federation.snapshot_files(1)[replica.center]
+        other = readings.replace(b",qg,8", b",qg,9")
+        assert [replica.call("PUT", path, body).status for body in (readings, other)] == [200, 409]
 
 
 @pytest.fixture

@@ -90,9 +90,7 @@ void Intake::submit(SnapshotFile file, Answered<std::string> done) {
     return;
   }
   auto shared = std::make_shared<const SnapshotFile>(std::move(file));
-  auto store = [this, shared, done](const Digest& model) {
-    store_snapshot(shared, model, grid::SnapshotFormat::packed, done);
-  };
+  auto store = [this, shared, done](const Digest& model) { store_snapshot(shared, model, Form::present, done); };
   choose_model(shared->model_version, then<Digest>(std::move(done), std::move(store)));
 }
 
@@ -114,9 +112,9 @@ void Intake::choose_model(const std::optional<std::string>& version, Answered<Di
   });
 }
 
-void Intake::store_snapshot(std::shared_ptr<const SnapshotFile> file, const Digest& model, grid::SnapshotFormat format,
+void Intake::store_snapshot(std::shared_ptr<const SnapshotFile> file, const Digest& model, Form form,
                             Answered<std::string> done) {
-  context_.model_cache.load(model, [this, file = std::move(file), model, format,
+  context_.model_cache.load(model, [this, file = std::move(file), model, form,
                                     done = std::move(done)](std::shared_ptr<const solver::AreaSolver> solver) {
     if (!solver) {
       done(Refusal{Obstacle::unavailable,
@@ -124,14 +122,18 @@ void Intake::store_snapshot(std::shared_ptr<const SnapshotFile> file, const Dige
       return;
     }
     const std::string name = fmt::format("snapshot {}", raw(file->snapshot));
-    auto encode = [file, model, format, name, solver = std::move(solver), key = context_.center_key] {
+    auto encode = [file, model, form, name, solver = std::move(solver), key = context_.center_key] {
       const auto coverage = file->partial ? grid::Coverage::partial : grid::Coverage::whole;
+      const auto format = form == Form::in_doubles ? grid::SnapshotFormat::doubles : grid::SnapshotFormat::packed;
       const auto under = [&](Physics physics) {
         return grid::read_snapshot(file->text, name, solver->model().grid, coverage, physics);
       };
       const auto blob_of = [&](const grid::Snapshot& snapshot) {
         return round::submission_blob(key, file->snapshot, model, file->measured_at, file->partial, snapshot, format);
       };
+      if (form != Form::present) {
+        return Encoded{blob_of(grid::read_changes(file->text, name, solver->model().grid)), std::nullopt};
+      }
       try {
         const grid::Snapshot snapshot = under(solver->physics());
         grid::refuse_resonant_loops(solver->model().grid, snapshot, name);
@@ -140,15 +142,15 @@ void Intake::store_snapshot(std::shared_ptr<const SnapshotFile> file, const Dige
         return Encoded{blob_of(under(grid::physics_without_limits)), Refusal{Obstacle::bad_input, error.what()}};
       }
     };
-    auto save = [this, file, model, format, name, done](Blob submission) {
+    auto save = [this, file, model, form, name, done](Blob submission) {
       if (file->lacks_room && !context_.store.submission_of(file->snapshot)) {
         done(receipt(store::Saved::disk_full, name, model));
         return;
       }
       context_.store.submit(file->snapshot, std::move(submission), [=, this](store::Saved saved) {
-        if (saved == store::Saved::conflict && format == grid::SnapshotFormat::packed) {
+        if (saved == store::Saved::conflict && form != Form::in_doubles) {
           // It may be the same submission, as an earlier version stored it.
-          store_snapshot(file, model, grid::SnapshotFormat::doubles, done);
+          store_snapshot(file, model, static_cast<Form>(raw(form) + 1), done);
         } else {
           done(receipt(saved, name, model));
         }

@@ -19,8 +19,11 @@ class Intake {
   void submit(SnapshotFile file, Answered<std::string> done);
 
  private:
+  /// How releases have stored the same file, the latest first. A repeat is known by its digest, which outlasts it.
+  enum class Form : std::uint8_t { present, without_following_limits, in_doubles };
+
   void choose_model(const std::optional<std::string>& version, Answered<Digest> done);
-  void store_snapshot(std::shared_ptr<const SnapshotFile> file, const Digest& model, grid::SnapshotFormat format,
+  void store_snapshot(std::shared_ptr<const SnapshotFile> file, const Digest& model, Form form,
                       Answered<std::string> done);
   /// Gives `refusal`, unless `submission` may have been taken under earlier settings, which read other limits.
   void admit_repeat(SnapshotId snapshot, const Blob& submission, Refusal refusal, Answered<Blob> done);
