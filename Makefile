@@ -51,9 +51,9 @@ build: $(if $(IS_UPGRADE),previous)
 previous: $(if $(HAS_HISTORY),$(PREVIOUS))
 	@test -f $(PREVIOUS) || echo "Without commit $(LAST_RELEASE), replicas of $(LAST_VERSION) can only upgrade all at once." >&2
 
-$(PREVIOUS):
+$(PREVIOUS): packaging/previous-release.patch
 	rm -rf build/lib/tieline/protocol-*
-	scripts/build-last-release $(LAST_RELEASE) $(@D)
+	scripts/build-last-release $(LAST_RELEASE) $(@D) $<
 
 released: $(if $(HAS_HISTORY),$(RELEASED)) previous
 

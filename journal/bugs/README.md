@@ -309,6 +309,7 @@
 ## Files
 
 - [A pocket's slack depended on the borders](files/a-pockets-slack-depended-on-the-borders.md)
+- [The activation ended a feed whose first file was gone](files/activation-ends-a-feed-whose-first-file-is-gone.md)
 - [A machine that a study adds has its plant's whole range](files/added-machine-has-its-plants-range.md)
 - [A unit in another island gets idle members refused](files/another-island-keeps-idle-units-idle.md)
 - [An apostrophe in a name moves a RAW bus out of its area](files/apostrophe-in-a-name-moves-a-bus-out-of-its-area.md)
@@ -398,6 +399,7 @@
 - [An export from before the first file brought its topology back](files/export-older-than-the-first-file-brings-its-topology-back.md)
 - [A far end's shunt registers a model at each step of a tap](files/far-shunt-registers-a-model-at-each-tap-step.md)
 - [A fault was traced through a disconnected line](files/fault-spreads-through-a-disconnected-line.md)
+- [Feeds and replicas waited for each other after a restore](files/feeds-and-replicas-wait-for-each-other-after-a-restore.md)
 - [Fields that the importer passed over, and files that it refused](files/fields-that-the-importer-passed-over.md)
 - [A file cut inside its last number was taken](files/file-cut-inside-its-last-number-is-taken.md)
 - [The first of two joined files was dropped](files/first-of-two-joined-files-dropped.md)
@@ -617,12 +619,14 @@
 ## Ledger
 
 - [A replica that lost its database at an amendment took itself for replaced](ledger/amendment-beside-damage-ends-the-replica.md)
+- [An amendment renewed an offer that was withheld](ledger/amendment-forgets-a-withheld-upgrade.md)
 - [An amendment made half of a center new](ledger/amendment-makes-half-of-a-center-new.md)
 - [An amendment stopped a center whose dead replica had excused both siblings](ledger/amendment-stops-a-center-whose-survivors-were-both-excused.md)
 - [An amendment stopped a center whose dead replica had excused a sibling](ledger/amendment-stops-a-center-with-one-dead-replica.md)
 - [An amendment stopped a federation in which most centers lacked a replica](ledger/amendment-with-a-dead-replica-in-most-centers.md)
 - [An approval said "drops" for an amendment that brought an authority back](ledger/approval-says-drop-while-it-adds.md)
 - [An amendment made a confirmed submission invalid](ledger/confirmed-submission-refused-after-amendment.md)
+- [A power cut at the activation ended the next start](ledger/crash-at-the-activation-ends-the-next-start.md)
 - [A replaced machine that systemd starts again ousts its successor](ledger/crashed-old-machine-ousts-its-successor.md)
 - [A replaced machine that was emptied ousted its successor](ledger/emptied-old-machine-ousts-its-successor.md)
 - [A tenure that a start could not learn was never ended](ledger/forgotten-tenure-makes-a-move-again.md)
@@ -711,13 +715,20 @@
 ## Runtime
 
 - [An absent sibling seconds a fast clock](runtime/absent-sibling-seconds-a-fast-clock.md)
+- [The activation emptied a center that had staged new folders](runtime/activation-empties-a-center-with-a-staged-folder.md)
 - [A replica that was told to stop restarted itself](runtime/damage-undoes-a-stop.md)
+- [The hand-over failed before Linux 5.11](runtime/hand-over-fails-on-an-older-kernel.md)
+- [An ignored SIGCHLD hid a failed trial](runtime/ignored-sigchld-hides-a-failed-trial.md)
+- [A new release's setting stopped an upgraded replica](runtime/new-setting-stops-an-upgraded-replica.md)
 - [One slow clock refused a snapshot](runtime/one-slow-clock-refuses-a-snapshot.md)
 - [SIGHUP ended a replica without a word](runtime/sighup-ends-a-replica-without-a-word.md)
 - [A SIGTERM was lost at an amendment](runtime/sigterm-lost-at-an-amendment.md)
+- [A standby died at the takeover if its program had been replaced](runtime/standby-dies-after-its-program-is-replaced.md)
+- [The trial passed a start that then failed](runtime/trial-passes-a-start-that-fails.md)
 
 ## Security
 
+- [The activation ended the outgoing tokens](security/activation-ends-the-outgoing-tokens.md)
 - [An amendment locked out named admins](security/amendment-locks-out-named-admins.md)
 - [An amendment switched all of a center's tokens at once](security/amendment-switches-all-tokens-at-once.md)
 - [An approval was confirmed before the approving center had saved it](security/approval-confirmed-before-it-is-saved.md)
@@ -845,6 +856,7 @@
 
 - [A blob took the rows' reserve](storage/a-blob-takes-the-reserve.md)
 - [A refused mark makes a newcomer](storage/a-refused-mark-makes-a-newcomer.md): A replica whose disk was full for a part of its start voted before it had copied what only one sibling held.
+- [An aged database stopped all replicas at an amendment](storage/aged-database-stops-all-at-an-amendment.md)
 - [An erased solution lingers in memory](storage/an-erased-solution-lingers-in-memory.md): For up to 10 s after retention had erased a solution, a replica that had just read it still served it, while its siblings said 410.
 - [The audit log ate the reserve of a full disk](storage/audit-log-eats-the-reserve-of-a-full-disk.md)
 - [A start crawled beside a hanging disk](storage/catch-up-crawls-beside-a-hanging-disk.md)
@@ -889,6 +901,7 @@
 - [A reused roster gave a false 410](storage/reused-roster-gives-false-410.md)
 - [Two rival submissions both failed](storage/rival-submissions-both-fail.md)
 - [Rival submissions got 507 beside one full disk](storage/rivals-blame-one-full-disk.md)
+- [A submission that 0.8.0 had confirmed got 409 when it came again](storage/same-submission-conflicts-after-the-activation.md)
 - [A replica restarted into the removal of its folder, and exited](storage/self-restart-trips-over-the-running-rm.md)
 - [Two wrong limits that never met erased a solution](storage/stale-opinion-erases-solutions.md)
 - [A stalled removal left a healthy replica without blobs](storage/stalled-removal-leaves-a-healthy-replica-without-blobs.md)

@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <cstdlib>
 #include <ranges>
 #include <system_error>
 
@@ -23,8 +24,11 @@ using namespace std::chrono_literals;
 
 constexpr const char* successor_variable = "TIELINE_SUCCESSOR";
 constexpr Duration watch_gap = 250ms;
+constexpr Duration watch_gap_in_a_trial = 10ms;
 /// For what `stamps` does not show, such as libraries.
 constexpr Duration trial_gap = 60s;
+/// Replicas write among their keys at each start, and a trial that passes at once must not put the activation off.
+constexpr Duration usual_trial = 2s;
 constexpr Duration longest_trial = 30s;
 constexpr Duration time_to_enrol = 3s;
 
@@ -32,6 +36,10 @@ constexpr Duration time_to_enrol = 3s;
 
 std::string Successor::variable() const {
   return fmt::format("{}={} {}", successor_variable, offers.value_or(0), program.string());
+}
+
+bool Successor::is_in_environment() {
+  return std::getenv(successor_variable) != nullptr;
 }
 
 std::optional<Successor> Successor::take_from_environment() {
@@ -69,9 +77,7 @@ HandBack::Stamps HandBack::stamps() const {
   std::ranges::copy(config.token_files | std::views::values, std::back_inserter(files));
   std::error_code failed;
   for (std::filesystem::directory_iterator each(config.keys_dir, failed), end; each != end; each.increment(failed)) {
-    if (each->path().extension() == ".key" || each->path().extension() == ".pem") {
-      files.push_back(each->path());
-    }
+    files.push_back(each->path());
   }
   Stamps found;
   for (const std::filesystem::path& file : files) {
@@ -89,7 +95,8 @@ void HandBack::watch() {
   } else if (stamps() != tried_ || node_.runtime().now() - tried_at_ >= trial_gap) {
     begin_trial();
   }
-  node_.runtime().after(watch_gap, [this] { watch(); });
+  node_.replica().ledger().withhold_offer(!has_passed_ || (trial_ && node_.runtime().now() - tried_at_ > usual_trial));
+  node_.runtime().after(trial_ ? watch_gap_in_a_trial : watch_gap, [this] { watch(); });
 }
 
 void HandBack::begin_trial() {
@@ -109,7 +116,8 @@ void HandBack::begin_trial() {
 
 void HandBack::look_at_trial() {
   int status = 0;
-  if (waitpid(trial_->pid, &status, WNOHANG) == 0) {
+  const pid_t ended = waitpid(trial_->pid, &status, WNOHANG);
+  if (ended == 0) {
     if (node_.runtime().now() - tried_at_ > longest_trial) {
       kill(trial_->pid, SIGKILL);
     }
@@ -120,7 +128,7 @@ void HandBack::look_at_trial() {
   close(trial_->output);
   trial_.reset();
   const std::string_view words(said.data());
-  if (status == 0) {
+  if (ended > 0 && status == 0) {
     judge(std::nullopt);
   } else {
     judge(std::string(words.empty() ? "it ends without a word" : words.substr(0, words.find('\n'))));
@@ -145,7 +153,7 @@ void HandBack::judge(const std::optional<std::string>& failure) {
     spdlog::warn("event=offer_withheld cause={:?}", *warning);
   }
   warning_ = std::move(warning);
-  node_.replica().ledger().withhold_offer(warning_.has_value());
+  has_passed_ = !failure;
 }
 
 }  // namespace tieline::cli

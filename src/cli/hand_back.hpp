@@ -21,11 +21,13 @@ struct Successor {
 
   /// As NAME=VALUE, for the previous release's program.
   [[nodiscard]] std::string variable() const;
+  static bool is_in_environment();
   static std::optional<Successor> take_from_environment();
 };
 
-/// For a run that offers its successor's protocol version. It sees that the successor can still start, and finds out if
-/// the federation has activated that version without this replica.
+/// For a run that offers its successor's protocol version. The offer stands only once a trial of the successor has
+/// passed in this run, and the last one too. It also finds out if the federation has activated that version without
+/// this replica.
 class HandBack {
  public:
   /// `missed_activation` may be called more than once.
@@ -60,8 +62,9 @@ class HandBack {
   std::filesystem::path successor_;
   Instant began_at_ = node_.runtime().now();
   Instant tried_at_ = began_at_;
-  Stamps tried_ = stamps();
+  Stamps tried_;
   std::optional<Trial> trial_;
+  bool has_passed_ = false;
   std::optional<std::string> warning_;
 };
 

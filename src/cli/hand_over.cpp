@@ -45,7 +45,7 @@ void HandOver::watch(ledger::Slot position) {
 }
 
 void HandOver::found_earlier() {
-  if (!node_.awaits_own_protocol()) {
+  if (!node_.suits_earlier_program()) {
     return;
   }
   if (hand_over_) {

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "cli/commands.hpp"
+#include "cli/processes.hpp"
 
 namespace tieline::cli {
 namespace {
@@ -33,8 +34,7 @@ struct ImportOptions {
 };
 
 void run_import(const ImportOptions& options) {
-  const fs::path program = fs::read_symlink("/proc/self/exe");
-  const fs::path python = program.parent_path().parent_path() / "lib/tieline/importer/python";
+  const fs::path python = library_folder() / "importer/python";
   if (!fs::exists(python)) {
     throw std::runtime_error(
         fmt::format("the importer is not installed in {}. Run 'make importer' in Tieline's source folder, or install "
@@ -61,7 +61,7 @@ void run_import(const ImportOptions& options) {
   if (options.hold_controls) {
     words.emplace_back("--hold-controls");
   }
-  words.insert(words.end(), {"--", program, options.network, options.folder});
+  words.insert(words.end(), {"--", own_program(), options.network, options.folder});
   std::vector<char*> arguments;
   arguments.reserve(words.size() + 1);
   for (std::string& word : words) {

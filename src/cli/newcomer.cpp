@@ -38,10 +38,10 @@ void require_free(boost::asio::io_context& loop, const node::Address& http) {
 
 }  // namespace
 
-bool await_own_charter(const std::filesystem::path& settings_file,
+bool await_own_charter(const node::SettingsText& text,
                        const std::function<void(const node::NodeConfig&)>& require_fit) {
   constexpr auto poll_gap = std::chrono::milliseconds(200);
-  const node::TomlTable settings = node::read_replica_settings(settings_file);
+  const node::TomlTable settings = node::read_replica_settings(text);
   node::FederationConfig charter = node::read_federation(settings.path("federation"));
   const Center center = node::center_named_in(settings, charter.membership);
   const std::int64_t index = settings.integer("replica", 0, std::numeric_limits<std::int32_t>::max());
@@ -53,7 +53,7 @@ bool await_own_charter(const std::filesystem::path& settings_file,
   const node::Address address = node::parse_address(settings, "address", settings.text("address"));
   std::ranges::find(charter.membership.centers, center.id, &Center::id)->replicas = index + 1;
   charter.cards.at(center.id).replicas.resize(index + 1, address);
-  const node::NodeConfig config = node::read_node_config(settings_file, charter);
+  const node::NodeConfig config = node::read_node_config(text, charter);
   require_fit(config);
   require_writable(config.data_dir);
   boost::asio::io_context loop;
@@ -70,7 +70,7 @@ bool await_own_charter(const std::filesystem::path& settings_file,
     loop.run_for(poll_gap);
     // Once they have adopted it, the siblings have no majority without this replica.
     // So it shows itself only while one of them could tell it of that.
-    if (!update_charter(std::filesystem::absolute(settings_file).parent_path(), index, true)) {
+    if (!update_charter(std::filesystem::absolute(text.file).parent_path(), index, true)) {
       present.reset();
       if (!std::exchange(has_warned, true)) {
         fmt::print(stderr,

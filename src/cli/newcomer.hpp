@@ -1,6 +1,5 @@
 #pragma once
 
-#include <filesystem>
 #include <functional>
 
 #include "node/settings/config.hpp"
@@ -11,7 +10,6 @@ namespace tieline::cli {
 /// center's approval may be waiting, and fetches the charter once that is adopted. Any other replica returns at once.
 /// False if a signal has ended the wait.
 /// `require_fit` throws if the replica could not run with these settings.
-bool await_own_charter(const std::filesystem::path& settings_file,
-                       const std::function<void(const node::NodeConfig&)>& require_fit);
+bool await_own_charter(const node::SettingsText& text, const std::function<void(const node::NodeConfig&)>& require_fit);
 
 }  // namespace tieline::cli

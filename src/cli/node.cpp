@@ -2,11 +2,9 @@
 #include "node/service/study_service.hpp"
 
 #include <spdlog/spdlog.h>
-#include <sys/auxv.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include <csignal>
 #include <cstdlib>
 
 #include "api/server.hpp"
@@ -15,6 +13,7 @@
 #include "cli/commands.hpp"
 #include "cli/hand_back.hpp"
 #include "cli/hand_over.hpp"
+#include "cli/in_force.hpp"
 #include "cli/log_sink.hpp"
 #include "cli/newcomer.hpp"
 #include "cli/ownership.hpp"
@@ -44,17 +43,13 @@ void allow_all_descriptors() {
 
 // A snapshot allocates and frees tens of MB. With few arenas, on huge pages and never trimmed, the next one finds that
 // memory mapped. The C library takes the huge pages only from the environment, as the program starts.
-void restart_with_tuned_heap(const std::filesystem::path& config_file, const node::NodeConfig& config) {
+void tune_next_heap(const node::NodeConfig& config) {
   constexpr const char* variable = "GLIBC_TUNABLES";
   constexpr unsigned threads_per_arena = 6;
-  if (std::getenv(variable) != nullptr || getauxval(AT_SECURE) != 0) {  // A privileged program loses the variable.
-    return;
-  }
   const std::string tunables = fmt::format(
       "glibc.malloc.arena_max={}:glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold={}:glibc.malloc.trim_threshold={}",
       (config.threads + threads_per_arena - 1) / threads_per_arena, 32 << 20, 256 << 20);
   setenv(variable, tunables.c_str(), 0);
-  replace_this_process(own_command({"node", "--config", config_file}));
 }
 
 /// What one run in this process begins with.
@@ -133,7 +128,8 @@ node::Node open_node(const node::NodeConfig& config, Restart& restart) {
 std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tokens, Restart& restart) {
   // Time for the news, and the answer to the last approval, to go out.
   constexpr auto parting = std::chrono::milliseconds(250);
-  node::require_own_place(run.config);
+  node::require_fit_to_run(run.config);
+  run.config.has_checked_rows = run.bequest && run.bequest->stored;
   node::Node node = open_node(run.config, restart);
   if (run.bequest) {
     inherit(node, *run.bequest);
@@ -261,30 +257,45 @@ void require_owner_of_data(const node::NodeConfig& config) {
 }
 
 void run_node(const std::filesystem::path& config_file) {
-  if (!await_own_charter(config_file, require_owner_of_data)) {
+  take_up_process();
+  const std::optional<node::SettingsText> in_force = settings_in_force(config_file);
+  Run first;
+  if (in_force) {
+    first.bequest = Bequest::take_from_environment();
+  }
+  node::SettingsText settings = in_force ? *in_force : node::SettingsText::read(config_file);
+  settings.is_of_later_release = Successor::is_in_environment();
+  if (!await_own_charter(settings, require_owner_of_data)) {
     return;
   }
-  node::NodeConfig config = node::read_node_config(config_file);
-  require_owner_of_data(config);
-  if (!await_takeover(config)) {
+  first.config = node::read_node_config(settings);
+  // After damage a link may lead to a new disk. A change of program has no cause to leave the folder.
+  if (first.bequest || settings.is_of_later_release) {
+    first.config.data_dir = data_dir_in_force().value_or(first.config.data_dir);
+  }
+  require_owner_of_data(first.config);
+  if (!await_takeover(first.config)) {
     return;
   }
-  restart_with_tuned_heap(config_file, config);
-  log_to_stderr(config.federation.name_of(config.self));
+  put_in_force(settings, first.config.data_dir);
+  std::vector<std::string> command = own_command({"node", "--config", config_file});
+  if (!in_force) {  // This also brings the program that has been installed during a wait.
+    tune_next_heap(first.config);
+    replace_this_process(command);
+  }
+  log_to_stderr(first.config.federation.name_of(first.config.self));
   allow_all_descriptors();
   node::schedule_for_messages();
-  std::signal(SIGPIPE, SIG_IGN);
-  Run first{.config = std::move(config),
-            .bequest = Bequest::take_from_environment(),
-            .successor = Successor::take_from_environment()};
+  first.successor = Successor::take_from_environment();
   first.is_handed_back = first.bequest.has_value();
-  std::vector<std::string> command = own_command({"node", "--config", config_file});
   if (first.successor) {  // Only that can tell which of the two should run on the disk that it finds.
     command.front() = first.successor->program;
     first.config.protocols.offered = first.successor->offers.value_or(first.config.protocols.spoken);
   }
   Restart restart(std::move(command));
   first.lineage = restart.inherited();
+  const auto tokens = std::make_shared<const node::Tokens>(first.config, take_tokens_from_environment());
+  restart.hand_on(tokens);
   if (is_held_back(first.config)) {
     if (const Task hand_over = way_to_previous(first, restart)) {
       hand_over();
@@ -292,7 +303,6 @@ void run_node(const std::filesystem::path& config_file) {
     throw InputError(fmt::format("{}: newest_protocol = {} needs the previous release's program, which is not at {}",
                                  config_file.string(), *first.config.newest_protocol, previous_program().string()));
   }
-  const auto tokens = std::make_shared<const node::Tokens>(first.config);
   for (std::optional<Run> run = std::move(first); run;) {
     run = serve(std::move(*run), tokens, restart);
   }
@@ -300,16 +310,23 @@ void run_node(const std::filesystem::path& config_file) {
 }
 
 /// Reads all that a start would, up to the data folder's content, and changes nothing.
-void require_could_speak(const std::filesystem::path& config_file, ledger::Protocol protocol) {
-  const node::NodeConfig config = node::read_node_config(config_file);
+void require_could_speak(const node::SettingsText& settings, ledger::Protocol protocol) {
+  const node::NodeConfig config = node::read_node_config(settings);
   if (protocol != config.protocols.spoken) {
     throw InputError(fmt::format("it speaks protocol version {}, not {}", config.protocols.spoken, protocol));
   }
   if (is_held_back(config)) {
-    throw InputError(fmt::format("{} has newest_protocol = {}", config_file.string(), *config.newest_protocol));
+    throw InputError(fmt::format("{} has newest_protocol = {}", settings.file.string(), *config.newest_protocol));
   }
-  node::require_own_place(config);
-  node::require_own_folder(config);
+  node::require_fit_to_run(config);
+}
+
+/// The hand-back takes the settings in force. But once it is over, the operator's next start has no way back either.
+void run_trial(const std::filesystem::path& config_file, ledger::Protocol protocol) {
+  require_could_speak(node::SettingsText::read(config_file), protocol);
+  if (const std::optional<node::SettingsText> in_force = settings_in_force(config_file)) {
+    require_could_speak(*in_force, protocol);
+  }
 }
 
 }  // namespace
@@ -321,7 +338,7 @@ void add_node(CLI::App& app) {
   auto protocol = std::make_shared<std::optional<ledger::Protocol>>();
   command.add_option("--could-speak", *protocol)->group("");  // For the previous release's program.
   command.callback(
-      [config_file, protocol] { *protocol ? require_could_speak(*config_file, **protocol) : run_node(*config_file); });
+      [config_file, protocol] { *protocol ? run_trial(*config_file, **protocol) : run_node(*config_file); });
 }
 
 }  // namespace tieline::cli

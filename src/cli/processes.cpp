@@ -112,13 +112,18 @@ std::optional<Process> Process::find(pid_t pid) {
   return Process{pid, std::stoull(fields[start_time])};
 }
 
+const fs::path& own_program() {
+  static const fs::path program = fs::read_symlink("/proc/self/exe");
+  return program;
+}
+
 std::vector<std::string> own_command(std::vector<std::string> arguments) {
-  arguments.insert(arguments.begin(), fs::read_symlink("/proc/self/exe"));
+  arguments.insert(arguments.begin(), own_program());
   return arguments;
 }
 
 fs::path library_folder() {
-  return fs::read_symlink("/proc/self/exe").parent_path().parent_path() / "lib/tieline";
+  return own_program().parent_path().parent_path() / "lib/tieline";
 }
 
 std::optional<std::string> take_variable(const char* name) {

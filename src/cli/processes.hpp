@@ -31,6 +31,9 @@ enum class Lifetime {
   bound,  ///< The kernel kills it when the thread that started it ends, however that happens.
 };
 
+/// Where this program's file lay at the first call. That holds once a package has replaced the file.
+const std::filesystem::path& own_program();
+
 /// This program, followed by `arguments`.
 std::vector<std::string> own_command(std::vector<std::string> arguments);
 

@@ -6,11 +6,13 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <cstdlib>
 #include <sstream>
 #include <system_error>
 #include <thread>
 
+#include "cli/in_force.hpp"
 #include "cli/processes.hpp"
 #include "cli/stop_signals.hpp"
 
@@ -64,6 +66,16 @@ void end_if_stopped() {
 
 }  // namespace
 
+void take_up_process() {
+  own_program();
+  std::signal(SIGCHLD, SIG_DFL);  // Else no child's exit code can be learned.
+  std::signal(SIGPIPE, SIG_IGN);
+  // The program before cannot close them, since its other threads go on using and opening descriptors.
+  if (std::getenv(lineage_variable) != nullptr) {
+    closefrom(STDERR_FILENO + 1);
+  }
+}
+
 Restart::Restart(std::vector<std::string> command)
     : command_(std::move(command)),
       has_restarted_(std::getenv(lineage_variable) != nullptr),
@@ -76,6 +88,11 @@ Restart::Restart(std::vector<std::string> command)
 void Restart::hand_on(ledger::Lineage lineage) {
   const std::scoped_lock lock(mutex_);
   lineage_ = std::move(lineage);
+}
+
+void Restart::hand_on(std::shared_ptr<const node::Tokens> tokens) {
+  const std::scoped_lock lock(mutex_);
+  tokens_ = std::move(tokens);
 }
 
 void Restart::operator()() {
@@ -95,8 +112,9 @@ void Restart::run(const std::vector<std::string>& command, std::chrono::steady_c
   // Never released, so no run begins whose boot the next program does not know.
   const std::scoped_lock lock(mutex_);
   end_if_stopped();
-  // The other threads go on opening descriptors. Those stay in a table that ends with them.
-  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE | CLOSE_RANGE_CLOEXEC);
+  if (tokens_) {
+    variables.push_back(tokens_variable(*tokens_));
+  }
   try {
     std::ranges::move(environment_for(lineage_, pause), std::back_inserter(variables));
     replace_this_process(command, std::move(variables));

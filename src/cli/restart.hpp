@@ -2,13 +2,18 @@
 
 #include <chrono>
 #include <filesystem>
+#include <memory>
 #include <mutex>
 #include <string>
 #include <vector>
 
+#include "node/identity/tokens.hpp"
 #include "node/replica.hpp"
 
 namespace tieline::cli {
+
+/// The first step of a replica's program. Whoever began this process, and whatever ran in it, the rest finds it alike.
+void take_up_process();
 
 /// Ends this run as a kill would, and begins another in the same process. So it needs no service manager.
 class Restart {
@@ -25,6 +30,8 @@ class Restart {
   [[nodiscard]] const ledger::Lineage& inherited() const { return inherited_; }
   /// For the run after the restart, which would otherwise take the seat from a machine that has replaced this one.
   void hand_on(ledger::Lineage lineage);
+  /// So that a restart ends no outgoing token.
+  void hand_on(std::shared_ptr<const node::Tokens> tokens);
 
   /// On any thread. Exits with code 0 if the process has been told to stop, and 1 if the program cannot be run.
   [[noreturn]] void operator()();
@@ -42,6 +49,7 @@ class Restart {
   ledger::Lineage inherited_;
   std::mutex mutex_;
   ledger::Lineage lineage_;
+  std::shared_ptr<const node::Tokens> tokens_;
 };
 
 }  // namespace tieline::cli

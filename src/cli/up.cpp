@@ -91,7 +91,7 @@ std::vector<Local> read_locals(const UpOptions& options) {
   for (const ReplicaId replica : choose(federation, options.only)) {
     const fs::path folder = node::center_folder(options.federation, federation.membership.at(replica.center).name);
     const fs::path file = node::replica_file(folder, replica.index);
-    node::NodeConfig config = node::read_node_config(file, federation);
+    node::NodeConfig config = node::read_node_config(node::SettingsText::read(file), federation);
     const bool waits = stands_by(config);
     locals.push_back({.config_file = fs::canonical(file), .config = std::move(config), .stands_by = waits});
   }

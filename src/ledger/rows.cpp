@@ -74,10 +74,14 @@ std::string unsupported(Protocol active, Protocol spoken) {
       active, spoken);
 }
 
+Protocol activated_in(const std::optional<std::string>& activated_row) {
+  rows::Activated activated;
+  return activated_row && decode_row(*activated_row, activated) ? activated.protocol() : 0;
+}
+
 void require_readable(const std::optional<std::string>& activated_row, Protocol spoken) {
-  if (rows::Activated activated;
-      activated_row && decode_row(*activated_row, activated) && activated.protocol() > spoken) {
-    throw UnsupportedProtocol(unsupported(activated.protocol(), spoken));
+  if (const Protocol activated = activated_in(activated_row); activated > spoken) {
+    throw UnsupportedProtocol(unsupported(activated, spoken));
   }
 }
 

@@ -31,6 +31,8 @@ std::string encode_row(const google::protobuf::MessageLite& message);
 
 /// What to tell the operator of a program that lacks the active version.
 std::string unsupported(Protocol active, Protocol spoken);
+/// What the row at `activated_key` names, or 0. It is synced before the log's head, so a crash can leave it ahead.
+Protocol activated_in(const std::optional<std::string>& activated_row);
 /// Throws if the row at `activated_key` says that the disk may hold what this program would misread.
 void require_readable(const std::optional<std::string>& activated_row, Protocol spoken);
 

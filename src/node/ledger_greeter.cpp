@@ -6,7 +6,8 @@
 namespace tieline::node {
 
 void LedgerGreeter::introduce(wire::Greeting& own) const {
-  own.set_active_protocol(ledger_().forked() ? 0 : ledger_().protocol());  // Nobody should follow a stray.
+  // Nobody should follow a stray.
+  own.set_active_protocol(ledger_().forked() ? 0 : std::max(ledger_().protocol(), activated_on_disk_));
   own.set_enrolled(ledger_().enrolled());
   const ledger::SeatClaim claim = ledger_().seat_claim();
   own.set_boot(claim.boot);

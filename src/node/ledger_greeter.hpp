@@ -19,10 +19,11 @@ class LedgerGreeter final : public Greeter {
   using Incompatible = std::function<void(const wire::Greeting&)>;
 
   /// The ledger is made after the transport, but before any greeting. `seated_before` is from the SeatFile.
-  LedgerGreeter(const NodeConfig& config, ledger::SeatClaim seated_before, std::function<ledger::Ledger&()> ledger,
-                Incompatible incompatible)
+  LedgerGreeter(const NodeConfig& config, ledger::SeatClaim seated_before, ledger::Protocol activated_on_disk,
+                std::function<ledger::Ledger&()> ledger, Incompatible incompatible)
       : config_(config),
         seated_before_(seated_before),
+        activated_on_disk_(activated_on_disk),
         ledger_(std::move(ledger)),
         incompatible_(std::move(incompatible)) {}
 
@@ -36,6 +37,7 @@ class LedgerGreeter final : public Greeter {
  private:
   const NodeConfig& config_;
   ledger::SeatClaim seated_before_;
+  ledger::Protocol activated_on_disk_;
   std::function<ledger::Ledger&()> ledger_;
   Incompatible incompatible_;
   std::optional<std::vector<std::string>> endorsements_;  ///< An amendment starts a new run, so they are read once.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "ledger/rows.hpp"
 #include "node/folder_owner.hpp"
 #include "node/host.hpp"
 #include "node/identity/certificates.hpp"
@@ -85,8 +86,10 @@ Node::Node(NodeConfig config, store::RowsFailed rows_failed)
       runtime_(config_.threads, core_use, reserved_workers, config_.further_threads),
       archive_(config_.archive_link, owner_of(config_)),
       disk_(store::open_disk(config_.data_dir, runtime_.poster(), &archive_, store::daily, std::move(rows_failed),
-                             &hold_)),
+                             &hold_,
+                             config_.has_checked_rows ? store::RowsCheck::by_scrub : store::RowsCheck::at_once)),
       provenance_(take_ownership(config_, *disk_)),
+      activated_on_disk_(ledger::activated_in(disk_->get(ledger::activated_key))),
       transport_(Transport::start(config_, metrics_, delivery())),
       replica_({.self = config_.self,
                 .membership = config_.federation.membership,
@@ -149,6 +152,9 @@ std::vector<std::string> Node::warnings() {
   for (const std::filesystem::path& file : misplaced_keys(config_)) {
     found.push_back(fmt::format("{} does not belong on this replica's machine; see tieline pack", file.string()));
   }
+  for (const std::string& key : config_.passed_over) {
+    found.push_back(fmt::format("the setting '{}' is of a later release, and waits for the upgrade's activation", key));
+  }
   const store::Loss loss = replica_.store().loss();
   if (loss.solutions > 0) {
     const std::string which = loss.solutions == 1 ? fmt::format("solution {}", raw(loss.first))
@@ -200,17 +206,18 @@ std::optional<DiskOutlook> Node::disk_outlook() const {
 
 Transport::Delivery Node::delivery() {
   const auto receive = [this](ReplicaId from, auto envelope) { replica_.receive(from, std::move(envelope)); };
-  return {.loop = runtime_.context(),
-          .clock = runtime_.clock(),
-          .certificates = certificates_,
-          .from_peer = receive,
-          .from_sibling =
-              [this, receive](ReplicaId from, wire::CenterEnvelope envelope) {
-                envelope.has_access() ? access_.receive(from, envelope.access()) : receive(from, std::move(envelope));
-              },
-          .greeter = std::make_shared<LedgerGreeter>(
-              config_, seat_file_.claim(), [this]() -> ledger::Ledger& { return replica_.ledger(); },
-              [this](const wire::Greeting& greeting) { incompatible_(greeting); })};
+  return {
+      .loop = runtime_.context(),
+      .clock = runtime_.clock(),
+      .certificates = certificates_,
+      .from_peer = receive,
+      .from_sibling =
+          [this, receive](ReplicaId from, wire::CenterEnvelope envelope) {
+            envelope.has_access() ? access_.receive(from, envelope.access()) : receive(from, std::move(envelope));
+          },
+      .greeter = std::make_shared<LedgerGreeter>(
+          config_, seat_file_.claim(), activated_on_disk_, [this]() -> ledger::Ledger& { return replica_.ledger(); },
+          [this](const wire::Greeting& greeting) { incompatible_(greeting); })};
 }
 
 bool Node::send_to_sibling(ReplicaId sibling, const center::AccessMessage& message) {

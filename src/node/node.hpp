@@ -46,6 +46,10 @@ class Node {
   /// Until the ledger has activated this program's protocol version, nothing but the ledger is written to the data
   /// folder. So the release before can still run on it.
   [[nodiscard]] bool awaits_own_protocol() const { return replica_.ledger().protocol() < config_.protocols.spoken; }
+  /// The release before goes by the disk's mark, which may be ahead of the ledger.
+  [[nodiscard]] bool suits_earlier_program() const {
+    return awaits_own_protocol() && activated_on_disk_ < config_.protocols.spoken;
+  }
 
  private:
   [[nodiscard]] Transport::Delivery delivery();
@@ -70,6 +74,7 @@ class Node {
   store::WriteHold hold_{"ledger/"};
   std::unique_ptr<Disk> disk_;
   ledger::Provenance provenance_;
+  ledger::Protocol activated_on_disk_;  ///< At the start.
   LedgerGreeter::Incompatible incompatible_ = [](const wire::Greeting&) {};
   std::unique_ptr<Transport> transport_;
   std::set<Digest> trusted_charters_;

@@ -4,8 +4,12 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.hpp"
+#include "node/folder_owner.hpp"
+#include "node/identity/named_tokens.hpp"
+#include "node/settings/layout.hpp"
 
 namespace tieline::node {
+namespace {
 
 void require_own_place(const NodeConfig& config) {
   const std::string agreed = config.card().replicas.at(config.self.index).text();
@@ -14,6 +18,14 @@ void require_own_place(const NodeConfig& config) {
                                  config.federation.membership.revision, config.federation.name_of(config.self), agreed,
                                  config.address->text()));
   }
+}
+
+}  // namespace
+
+void require_fit_to_run(const NodeConfig& config) {
+  require_own_place(config);
+  require_own_folder(config);
+  NamedTokens::require_private_list(named_tokens_file(config.keys_dir, config.self.index));
 }
 
 std::optional<FederationConfig> take_charter(Node& node) {

@@ -8,8 +8,9 @@
 
 namespace tieline::node {
 
-/// Throws InputError if the charter gives this replica's place to another machine.
-void require_own_place(const NodeConfig& config);
+/// Throws InputError if the charter gives this replica's place to another machine, or its folder or its keys are not
+/// fit for a run. It changes nothing, so a trial of a start asks it too.
+void require_fit_to_run(const NodeConfig& config);
 
 /// For a run that is superseded: gives the ledger's charter, and saves it if it can. Nothing if the center has left.
 /// Its run should then go on, since it may be the only one that can tell the others.

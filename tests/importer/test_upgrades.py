@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import subprocess
 
 import pytest
 from assessing import study_of
@@ -33,7 +34,7 @@ def with_importer(program, code, folder):
 @pytest.mark.parametrize(
     ("make", "old_code"), [(from_last_release, PREVIOUS / "python"), (to_next_release, ROOT / "python")]
 )
-def test_the_previous_importer_runs_until_the_activation(make, old_code, program, tmp_path):
+def test_the_previous_importer_runs_until_the_activation_and_needs_no_first_file(make, old_code, program, tmp_path):
     upgrade = make(tmp_path / "new")
     upgrade.new.importers_python.parent.symlink_to(program.importers_python.parent)
     upgrade.previous.with_name("python").symlink_to(old_code)
@@ -56,6 +57,7 @@ def test_the_previous_importer_runs_until_the_activation(make, old_code, program
             watcher.wait_for("The previous release's importer runs")
             publish(watcher, 2)
             assert str(upgrade.previous) in watcher.command_line()
+            first.unlink()
             try:
                 install(federation, replica, upgrade.new)
                 publish(watcher, 3)
@@ -65,6 +67,28 @@ def test_the_previous_importer_runs_until_the_activation(make, old_code, program
                 assert "The upgrade is active.\n" in watcher.said
             finally:
                 federation.down()
+
+
+FOLLOW_A_RESTORE = """
+import os, sys
+from pathlib import Path
+from tieline.importer.releases import Releases
+
+os.execve = lambda _, command, environment: sys.exit(f"became {command}")
+program, first, center = map(Path, sys.argv[1:])
+releases = Releases(program, first, center, iter([11, 10]).__next__)
+releases.follow()
+print("followed once")
+releases.follow()
+"""
+
+
+def test_an_importer_hands_over_again_if_a_restore_brings_the_earlier_version_back(program, tmp_path):
+    (previous := tmp_path / "lib/tieline/protocol-10").mkdir(parents=True)
+    (first := tmp_path / "first.raw").touch()
+    command = [program.importers_python, "-c", FOLLOW_A_RESTORE, tmp_path / "bin/tieline", first, tmp_path]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert "followed once" in result.stdout and str(previous / "tieline") in result.stderr, result
 
 
 BUSES = range(1, 5)

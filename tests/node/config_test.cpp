@@ -26,7 +26,7 @@ TEST(Config, WhatIsProvisionedReadsBackAfterTheFolderMoves) {
   fs::rename(scratch.folder() / "centers", moved / "centers");
   fs::rename(federation_file(scratch.folder()), federation_file(moved));
 
-  const NodeConfig config = read_node_config(replica_file(center_folder(moved, "b"), 0));
+  const NodeConfig config = read_node_config(SettingsText::read(replica_file(center_folder(moved, "b"), 0)));
   EXPECT_EQ(config.self, b0);
   EXPECT_EQ(config.http.url(), "https://[fd00::3]:7005");
   EXPECT_EQ(config.card().replicas[1].text(), "alpha.example:7006");

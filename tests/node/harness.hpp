@@ -64,7 +64,7 @@ class Scratch {
     return center_folder(folder_, id == a0.center ? "a" : "b");
   }
   [[nodiscard]] NodeConfig config(ReplicaId replica) const {
-    return read_node_config(replica_file(center(replica.center), replica.index));
+    return read_node_config(SettingsText::read(replica_file(center(replica.center), replica.index)));
   }
 
  private:

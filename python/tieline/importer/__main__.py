@@ -44,7 +44,8 @@ def run(words: argparse.Namespace) -> None:
     )
     if words.watch:
         feed = Feed(words.network, words.folder, words.outages, options)
-        Watch(feed, words.watch, words.folder, Releases(words.program, Center(words.folder).active_protocol)).run()
+        releases = Releases(words.program, words.network, words.folder, Center(words.folder).active_protocol)
+        Watch(feed, words.watch, words.folder, releases).run()
         return
     model = write_folder(words.program, words.network, words.folder, words.outages, options)
     for remark in model.remarks:

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import json
 import os
+import shutil
 import sys
 import time
 from collections.abc import Callable
@@ -18,38 +19,60 @@ from tieline.replicas import TielineError
 
 SUCCESSOR = "TIELINE_IMPORTER_SUCCESSOR"
 IDLE_GAP_S = 1
+KEPT_FIRST = ".imported-first"
+FIRST_WORD = -2
+"""Where `tieline import` puts that file in the command line."""
 
 
 class Releases:
-    def __init__(self, program: Path, active_protocol: Callable[[], int | None]) -> None:
+    def __init__(self, program: Path, first: Path, center: Path, active_protocol: Callable[[], int | None]) -> None:
+        """`first` is the file that the importer was started with."""
         self._program, self._active_protocol = program, active_protocol
         self._successor = json.loads(os.environ.pop(SUCCESSOR, "null"))
         self._previous = max(program.parents[1].glob("lib/tieline/protocol-*"), key=_protocol_of, default=None)
-        self._asked_at_s = 0.0
+        self._command, self._asked_at_s, self._is_settled = list(sys.orig_argv), 0.0, False
+        if self._previous and not self._successor:
+            self._command[FIRST_WORD] = str(_kept_copy(first, center / KEPT_FIRST))
 
     def follow(self) -> None:
-        """Before anything is sent. It ends this run as a kill would, if another importer is due."""
+        """Before anything is sent, since a restore can bring the earlier version back.
+
+        It ends this run as a kill would, if another importer is due.
+        """
         if self._successor:
             if (self._active_protocol() or 0) > self._successor["after"]:
                 _become(self._successor["command"], self._successor["path"], "The upgrade is active.")
         elif self._previous and (active := self._active_protocol()):
             if active <= _protocol_of(self._previous):
                 self._hand_over(self._previous)
-            self._previous = None
+            self._is_settled = True
 
     def follow_while_idle(self) -> None:
         """So that no export waits for an importer to start."""
-        if time.monotonic() - self._asked_at_s >= IDLE_GAP_S:
+        if not self._is_settled and time.monotonic() - self._asked_at_s >= IDLE_GAP_S:
             with suppress(TielineError, OSError, ValueError):
                 self.follow()
             self._asked_at_s = time.monotonic()
 
     def _hand_over(self, previous: Path) -> NoReturn:
         path = os.environ["PYTHONPATH"]
-        os.environ[SUCCESSOR] = json.dumps({"after": _protocol_of(previous), "command": sys.orig_argv, "path": path})
-        command = [str(previous / "tieline") if word == str(self._program) else word for word in sys.orig_argv]
+        os.environ[SUCCESSOR] = json.dumps({"after": _protocol_of(previous), "command": self._command, "path": path})
+        command = [str(previous / "tieline") if word == str(self._program) else word for word in self._command]
         news = "The previous release's importer runs until the upgrade is active."
         _become(command, f"{previous / 'python'}:{path}", news)
+
+
+def _kept_copy(first: Path, folder: Path) -> Path:
+    """A change of release starts the importer anew, unattended, when old exports have long been tidied away."""
+    copy = folder / Path(os.path.abspath(first)).name
+    if first.resolve() != copy.resolve():
+        shutil.rmtree(folder, ignore_errors=True)
+        folder.mkdir(mode=0o700)
+        if first.is_dir():
+            shutil.copytree(first, copy, ignore=shutil.ignore_patterns(".*"))
+        else:
+            shutil.copy(first, copy)
+    return copy
 
 
 def _protocol_of(folder: Path) -> int:

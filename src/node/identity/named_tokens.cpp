@@ -31,11 +31,15 @@ void keep_reserve(const std::filesystem::path& file, std::size_t list_bytes) {
 
 }  // namespace
 
-NamedTokens::NamedTokens(std::filesystem::path file) : file_(std::move(file)) {
-  // Whoever could write here could add an admin. To go on without the list could lose a center's only one.
-  if (std::error_code unreadable; is_regular_file(file_, unreadable)) {
-    require_private(file_);
+// Whoever could write here could add an admin. To go on without the list could lose a center's only one.
+void NamedTokens::require_private_list(const std::filesystem::path& file) {
+  if (std::error_code unreadable; is_regular_file(file, unreadable)) {
+    require_private(file);
   }
+}
+
+NamedTokens::NamedTokens(std::filesystem::path file) : file_(std::move(file)) {
+  require_private_list(file_);
   try {
     const std::string content = read_file_if_there(file_);
     const std::string list = content.substr(std::min(content.size(), sizeof(Digest)));

@@ -23,6 +23,8 @@ class NamedTokens {
   /// A file that cannot be read counts as empty, and the siblings refill it. Throws InputError for one that is
   /// open to other users.
   explicit NamedTokens(std::filesystem::path file);
+  /// The one cause for which the constructor throws.
+  static void require_private_list(const std::filesystem::path& file);
 
   /// Also one that has been withdrawn.
   [[nodiscard]] std::optional<center::NamedToken> find(std::string_view token) const;

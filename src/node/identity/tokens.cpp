@@ -1,9 +1,12 @@
 #include "node/identity/tokens.hpp"
 
+#include <fmt/format.h>
 #include <openssl/crypto.h>
 #include <spdlog/spdlog.h>
 
+#include <boost/algorithm/hex.hpp>
 #include <condition_variable>
+#include <sstream>
 
 #include "base/files.hpp"
 #include "node/settings/layout.hpp"
@@ -29,12 +32,20 @@ std::string read_outgoing(const std::filesystem::path& keys, std::string& failur
 
 }  // namespace
 
-Tokens::Tokens(const NodeConfig& config) : files_(config.token_files) {
+Tokens::Tokens(const NodeConfig& config, const std::string& inherited) : files_(config.token_files) {
   for (const auto& [role, token] : config.tokens) {
     present_[role] = Digest::of(token);
     taken_.emplace(role, present_[role]);
   }
   ever_taken_ = taken_;
+  std::istringstream words(inherited);
+  int inherited_role = 0;
+  for (std::string hex; words >> inherited_role >> hex;) {
+    ever_taken_.emplace(static_cast<Role>(inherited_role), Digest::from_bytes(boost::algorithm::unhex(hex)).value());
+  }
+  if (ever_taken_ != taken_) {
+    read_files();
+  }
   if (!files_.empty()) {
     follower_ = std::jthread([this](const std::stop_token& stop) { follow(stop); });
   }
@@ -62,6 +73,15 @@ std::vector<std::string> Tokens::warnings() const {
     found.push_back(failure_);
   }
   return found;
+}
+
+std::string Tokens::digests() const {
+  std::string text;
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [role, token] : taken_) {
+    text += fmt::format("{} {} ", raw(role), token.hex());
+  }
+  return text;
 }
 
 void Tokens::follow(const std::stop_token& stop) {

@@ -23,11 +23,14 @@ namespace tieline::node {
 class Tokens {
  public:
   /// Follows the config's token files, if it names any, on a thread of its own: a disk may hang.
-  explicit Tokens(const NodeConfig& config);
+  /// `inherited` are the `digests` of the program before this one in the same process.
+  explicit Tokens(const NodeConfig& config, const std::string& inherited = {});
 
   /// The time that it takes tells nothing of a token's length or letters.
   [[nodiscard]] std::optional<Role> role_of(std::string_view offered) const;
   [[nodiscard]] std::vector<std::string> warnings() const;
+  /// Of those that it takes, each after its role.
+  [[nodiscard]] std::string digests() const;
 
  private:
   using Grant = std::pair<Role, Digest>;

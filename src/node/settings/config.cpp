@@ -154,12 +154,23 @@ void read_site(const TomlTable& table, NodeConfig& config) {
 
 }  // namespace
 
+SettingsText SettingsText::read(const fs::path& file) {
+  return {file, read_file(file)};
+}
+
 TomlTable read_replica_settings(const fs::path& file) {
-  TomlTable settings = versioned(TomlTable::read(file));
-  settings.allow_only({"format", "federation", "center", "replica", "address", "data_dir", "http", "certificate",
-                       "private_key", "center_key", "tokens", "threads", "grace_s", "retention", "newest_protocol",
-                       "studies_per_minute", "warning_percent", "backup_replicas", "standby"});
-  return settings;
+  return read_replica_settings(SettingsText::read(file));
+}
+
+TomlTable read_replica_settings(const SettingsText& settings) {
+  TomlTable table = versioned(TomlTable::parse(settings.text, settings.file));
+  if (settings.is_of_later_release) {
+    table.pass_over_unknown_keys();
+  }
+  table.allow_only({"format", "federation", "center", "replica", "address", "data_dir", "http", "certificate",
+                    "private_key", "center_key", "tokens", "threads", "grace_s", "retention", "newest_protocol",
+                    "studies_per_minute", "warning_percent", "backup_replicas", "standby"});
+  return table;
 }
 
 const Center& center_named_in(const TomlTable& settings, const Membership& membership) {
@@ -225,9 +236,9 @@ DataConfig read_data_config(const fs::path& file) {
   return config;
 }
 
-NodeConfig read_node_config(const fs::path& file, std::optional<FederationConfig> charter) {
-  const TomlTable table = read_replica_settings(file);
-  NodeConfig config{data_config(file, table, std::move(charter))};
+NodeConfig read_node_config(const SettingsText& settings, std::optional<FederationConfig> charter) {
+  const TomlTable table = read_replica_settings(settings);
+  NodeConfig config{data_config(settings.file, table, std::move(charter))};
   if (table.has("address")) {
     config.address = parse_address(table, "address", table.text("address"));
   }
@@ -261,7 +272,8 @@ NodeConfig read_node_config(const fs::path& file, std::optional<FederationConfig
   if (table.has("retention")) {
     config.retention = read_retention(table.table("retention"));
   }
-  config.shared_settings = shared_settings_in(file);
+  config.shared_settings = shared_settings_of(settings.text);
+  config.passed_over = table.passed_over();
   return config;
 }
 

@@ -60,12 +60,24 @@ struct NodeConfig : DataConfig {
   std::string shared_settings;  ///< See shared_settings.hpp.
   ledger::Protocols protocols;
   std::optional<ledger::Protocol> newest_protocol;
+  std::vector<std::string> passed_over;  ///< Keys of a later release. See SettingsText.
+  bool has_checked_rows = false;         ///< By the last run in this process, which has ended in order.
 
   [[nodiscard]] std::string url() const { return http.url_for(card().replicas.at(self.index)); }
 };
 
-/// `charter`, if given, stands in for the `federation.toml` that the file names.
-NodeConfig read_node_config(const std::filesystem::path& file, std::optional<FederationConfig> charter = {});
+/// A replica's settings file, as it was at one moment.
+struct SettingsText {
+  std::filesystem::path file;
+  std::string text;
+  /// The next release's program has accepted them, so a key that this one does not know is no slip.
+  bool is_of_later_release = false;
+
+  static SettingsText read(const std::filesystem::path& file);
+};
+
+/// `charter`, if given, stands in for the `federation.toml` that the settings name.
+NodeConfig read_node_config(const SettingsText& settings, std::optional<FederationConfig> charter = {});
 /// For the next run in the same process. Nothing else is read anew: what has changed on the disk waits for a restart,
 /// which the operator gives to one replica at a time.
 NodeConfig under_charter(NodeConfig config, FederationConfig charter);
@@ -76,6 +88,7 @@ DataConfig read_data_config(const std::filesystem::path& file);
 std::vector<std::filesystem::path> misplaced_keys(const NodeConfig& config);
 
 // For a client, which needs only part of a replica's settings.
+TomlTable read_replica_settings(const SettingsText& settings);
 TomlTable read_replica_settings(const std::filesystem::path& file);
 const Center& center_named_in(const TomlTable& settings, const Membership& membership);
 std::string read_token(const TomlTable& settings, Role role);

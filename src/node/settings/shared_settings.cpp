@@ -66,7 +66,11 @@ std::string text_of(const Values& values) {
 
 std::string shared_settings_in(const std::filesystem::path& file) {
   TomlTable::read(file);  // Names the line of a mistake.
-  return text_of(values_in(toml::parse(read_file(file))));
+  return shared_settings_of(read_file(file));
+}
+
+std::string shared_settings_of(const std::string& text) {
+  return text_of(values_in(toml::parse(text)));
 }
 
 std::string shared_by_most(const std::vector<std::string>& of_replicas) {

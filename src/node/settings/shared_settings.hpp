@@ -11,6 +11,8 @@ namespace tieline::node {
 
 /// Those of a replica's file, as TOML.
 std::string shared_settings_in(const std::filesystem::path& file);
+/// The same for a file's text, which has been found sound.
+std::string shared_settings_of(const std::string& text);
 
 /// For each setting, the value that over half of the replicas have. So one that is mistyped never gains a majority.
 /// Throws InputError, naming the setting, if there is none.

@@ -48,10 +48,18 @@ TomlTable TomlTable::parse(std::string_view text, const std::filesystem::path& f
 
 void TomlTable::allow_only(std::initializer_list<std::string_view> keys) const {
   for (const auto& [key, value] : *table_) {
-    if (std::ranges::find(keys, key.str()) == keys.end()) {
+    if (std::ranges::find(keys, key.str()) != keys.end()) {
+      continue;
+    }
+    if (!passed_over_) {
       refuse(key.str(), fmt::format("is not a setting here; those are {}", fmt::join(keys, ", ")));
     }
+    passed_over_->emplace(key.str());
   }
+}
+
+std::vector<std::string> TomlTable::passed_over() const {
+  return passed_over_ ? std::vector(passed_over_->begin(), passed_over_->end()) : std::vector<std::string>();
 }
 
 void TomlTable::refuse(std::string_view key, std::string_view cause) const {
@@ -128,13 +136,13 @@ std::filesystem::path TomlTable::unresolved_path(std::string_view key) const {
 }
 
 TomlTable TomlTable::table(std::string_view key) const {
-  return {file_, {table_, at(key, toml::node_type::table, "a table").as_table()}};
+  return {file_, {table_, at(key, toml::node_type::table, "a table").as_table()}, passed_over_};
 }
 
 std::vector<TomlTable> TomlTable::tables(std::string_view key) const {
   std::vector<TomlTable> all;
   for (const toml::node& value : list(key, toml::node_type::table, "one or more tables")) {
-    all.push_back({file_, {table_, value.as_table()}});
+    all.push_back({file_, {table_, value.as_table()}, passed_over_});
   }
   return all;
 }

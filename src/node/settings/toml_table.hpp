@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <initializer_list>
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -25,6 +26,9 @@ class TomlTable {
 
   /// A misspelt key would otherwise leave a default in force unnoticed.
   void allow_only(std::initializer_list<std::string_view> keys) const;
+  /// From now on `allow_only`, here and in the tables within, notes such keys and refuses none.
+  void pass_over_unknown_keys() { passed_over_ = std::make_shared<Keys>(); }
+  [[nodiscard]] std::vector<std::string> passed_over() const;
   [[noreturn]] void refuse(std::string_view key, std::string_view cause) const;
 
   [[nodiscard]] bool has(std::string_view key) const { return table_->contains(key); }
@@ -42,14 +46,18 @@ class TomlTable {
   [[nodiscard]] std::vector<TomlTable> tables(std::string_view key) const;
 
  private:
-  TomlTable(std::filesystem::path file, std::shared_ptr<const toml::table> table)
-      : file_(std::move(file)), table_(std::move(table)) {}
+  using Keys = std::set<std::string>;
+
+  TomlTable(std::filesystem::path file, std::shared_ptr<const toml::table> table,
+            std::shared_ptr<Keys> passed_over = {})
+      : file_(std::move(file)), table_(std::move(table)), passed_over_(std::move(passed_over)) {}
 
   [[nodiscard]] const toml::node& at(std::string_view key, toml::node_type type, std::string_view expected) const;
   [[nodiscard]] const toml::array& list(std::string_view key, toml::node_type type, std::string_view expected) const;
 
   std::filesystem::path file_;
   std::shared_ptr<const toml::table> table_;  ///< Shares ownership of the whole document.
+  std::shared_ptr<Keys> passed_over_;
 };
 
 }  // namespace tieline::node

@@ -47,13 +47,16 @@ void settle_format(const fs::path& path) {
   }
 }
 
-std::unique_ptr<Database> open_checked(const fs::path& folder) {
+std::unique_ptr<Database> open_checked(const fs::path& folder, RowsCheck check = RowsCheck::at_once) {
   const fs::path file = folder / "rows.db";
   const fs::path log = folder / "rows.db-wal";
   // SQLite gives its other files the permissions of this one.
   require(File(file, O_RDWR | O_CREAT).is_open(), file);
   // A killed process may have left a commit in the log unsynced, and it reads like any other.
   require(!fs::exists(log) || sync_path(log), log);
+  if (check == RowsCheck::by_scrub) {
+    return std::make_unique<Database>(file);
+  }
   // The check takes the pages in the order of their keys, which from a cold disk is several times slower.
   File(file, O_RDONLY).fill_cache();
   auto database = std::make_unique<Database>(file);
@@ -62,9 +65,9 @@ std::unique_ptr<Database> open_checked(const fs::path& folder) {
 }
 
 /// Null if the rows fail their check.
-std::unique_ptr<Database> open_if_sound(const fs::path& folder) {
+std::unique_ptr<Database> open_if_sound(const fs::path& folder, RowsCheck check = RowsCheck::at_once) {
   try {
-    return open_checked(folder);
+    return open_checked(folder, check);
   } catch (const Damaged& damage) {
     spdlog::error("{} is damaged ({})", (folder / "rows.db").string(), damage.what());
     return nullptr;
@@ -140,8 +143,8 @@ std::unique_ptr<File> claim_folder(const fs::path& folder) {
   return lock;
 }
 
-std::unique_ptr<Database> open_rows(const fs::path& folder) {
-  std::unique_ptr<Database> database = open_if_sound(folder);
+std::unique_ptr<Database> open_rows(const fs::path& folder, RowsCheck check) {
+  std::unique_ptr<Database> database = open_if_sound(folder, check);
   if (!database) {
     database = recover_rows(folder);
   }

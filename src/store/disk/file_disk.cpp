@@ -47,7 +47,7 @@ bool touches(Table table, std::span<const Disk::Write> writes) {
 class FileDisk final : public Disk {
  public:
   FileDisk(const fs::path& folder, std::function<void(Task)> post, ArchiveReader* archive,
-           Duration database_scrub_interval, RowsFailed rows_failed, WriteHold* hold)
+           Duration database_scrub_interval, RowsFailed rows_failed, WriteHold* hold, RowsCheck check)
       : folder_(folder),
         hold_(hold),
         rows_failed_(std::move(rows_failed)),
@@ -56,7 +56,7 @@ class FileDisk final : public Disk {
         lock_(claim_folder(folder)),
         reserve_(folder / "reserve"),
         last_reserve_(folder / "last-reserve"),
-        writer_(open_writer()),
+        writer_(open_writer(check)),
         files_(folder / "blobs", folder / "damaged"),
         watch_(watch_folder()),
         blob_watch_(folder / "blobs"),
@@ -252,10 +252,10 @@ class FileDisk final : public Disk {
   }
 
   /// The database's other files need room too.
-  std::unique_ptr<Database> open_writer() {
-    const auto open_if_room = [this]() -> std::unique_ptr<Database> {
+  std::unique_ptr<Database> open_writer(RowsCheck check) {
+    const auto open_if_room = [&]() -> std::unique_ptr<Database> {
       try {
-        return open_rows(folder_);
+        return open_rows(folder_, check);
       } catch (const std::system_error& error) {
         if (error.code().value() != ENOSPC && error.code().value() != EDQUOT) {
           throw;
@@ -268,7 +268,7 @@ class FileDisk final : public Disk {
       rows = open_if_room();
     }
     if (!rows) {
-      last_reserve_.lend(0, [&] { rows = open_rows(folder_); });
+      last_reserve_.lend(0, [&] { rows = open_rows(folder_, check); });
     }
     return rows;
   }
@@ -362,10 +362,11 @@ bool may_pass(const std::runtime_error& error) {
 }  // namespace
 
 std::unique_ptr<Disk> open_disk(const fs::path& folder, std::function<void(Task)> post, ArchiveReader* archive,
-                                Duration database_scrub_interval, RowsFailed rows_failed, WriteHold* hold) {
+                                Duration database_scrub_interval, RowsFailed rows_failed, WriteHold* hold,
+                                RowsCheck check) {
   try {
     return std::make_unique<FileDisk>(folder, std::move(post), archive, database_scrub_interval, std::move(rows_failed),
-                                      hold);
+                                      hold, check);
   } catch (const std::runtime_error& error) {
     const std::string message = fmt::format("cannot use the data folder {}: {}", folder.string(), error.what());
     if (may_pass(error)) {

@@ -8,6 +8,7 @@
 #include "base/check.hpp"
 #include "base/ports.hpp"
 #include "store/disk/archive_reader.hpp"
+#include "store/disk/data_folder.hpp"
 #include "store/disk/write_hold.hpp"
 
 namespace tieline::store {
@@ -35,6 +36,7 @@ constexpr Duration daily = std::chrono::hours(24);
 /// destructor, which finishes the writes in hand, has returned.
 std::unique_ptr<Disk> open_disk(const std::filesystem::path& folder, std::function<void(Task)> post,
                                 ArchiveReader* archive = nullptr, Duration database_scrub_interval = daily,
-                                RowsFailed rows_failed = {}, WriteHold* hold = nullptr);
+                                RowsFailed rows_failed = {}, WriteHold* hold = nullptr,
+                                RowsCheck check = RowsCheck::at_once);
 
 }  // namespace tieline::store
