@@ -76,10 +76,15 @@ void Federation::install(ReplicaId id) {
                              .host = hosts_[id],
                              .on_one_machine = on_one_machine_,
                              .hubs = std::move(hubs),
+                             .protocols = programs_[id],
                              .place = {backups_}},
         connections ? node::Replica::Ports{*connections, machine(id).disk(), *connections, siblings_.link(id)}
                     : node::Replica::Ports{machine(id), machine(id).disk(), peers_.link(id), siblings_.link(id)});
-    const auto receive = [raw = replica.get()](ReplicaId from, const auto& envelope) { raw->receive(from, envelope); };
+    const auto receive = [this, id, raw = replica.get()](ReplicaId from, const auto& envelope) {
+      if (connects(from, id)) {
+        raw->receive(from, envelope);
+      }
+    };
     if (connections) {
       connections_[id] = connections;
       connections->start(receive, std::bind_front(&Federation::sent, this, id));
@@ -104,7 +109,10 @@ void Federation::install(ReplicaId id) {
                world_.count(what);
                EXPECT_TRUE(allows_malformed_ || what != malformed_event) << "a sound message was refused";
              },
-         .superseded = [this, id] { take_new_charter(id); }});
+         .superseded =
+             [this, id] {
+               this->replica(id)->ledger().protocol() > programs_[id].spoken ? hand_back(id) : take_new_charter(id);
+             }});
     replicas_[id] = replica;
     return std::make_shared<std::pair<std::shared_ptr<void>, std::shared_ptr<void>>>(connections, replica);
   });

@@ -64,6 +64,8 @@ class Federation {
   void offer_model(ReplicaId at, const grid::Model& model);
   /// Starts two more replicas of a center of three, and has all centers approve that. `membership` has them at once.
   void grow(CenterId center);
+  /// Restarts it as the program that stands in for the next release. It changes to that release at the activation.
+  void upgrade(ReplicaId id);
   void each_replica_of(CenterId center, void (simulation::Machine::*action)());
   /// Leaves the machine down, with `image` on its disk.
   void lose_disk(ReplicaId id, simulation::SimulatedDisk::Image image = {});
@@ -110,6 +112,9 @@ class Federation {
   void sent(ReplicaId from, ReplicaId to, const wire::PeerEnvelope& envelope);
   void approve(CenterId center, const peer::Amendment& amendment);
   void take_new_charter(ReplicaId id);
+  void hand_back(ReplicaId id);
+  /// Replicas of two versions only greet each other, and one that has missed the activation then follows.
+  bool connects(ReplicaId from, ReplicaId to);
   void send(ReplicaId first, int snapshot, Duration measured_ago, grid::Snapshot readings);
   void expect_caught_up(ReplicaId ready);
   void expect_saved(const peer::Published& published, const Membership& membership);
@@ -131,6 +136,7 @@ class Federation {
   std::set<CenterId> on_one_machine_;
   std::vector<std::uint32_t> backups_;
   std::map<ReplicaId, std::uint64_t> hosts_;
+  std::map<ReplicaId, ledger::Protocols> programs_;
   Connections::Directory connections_;
   std::map<ReplicaId, std::weak_ptr<node::Replica>> replicas_;
   std::map<CenterId, Model> models_;
