@@ -130,6 +130,10 @@ groups:
         expr: max(tieline_constraints{source="estimate",level="now"}) > 0
         labels: {severity: critical}
         annotations: {summary: "A center is absent, and the ESTIMATE has {{ $value }} elements here past a limit."}
+      - alert: TielineEstimateInTrouble
+        expr: max by (kind) (tieline_constraints_cautions{source="estimate",level="alarm"}) > 0
+        labels: {severity: critical}
+        annotations: {summary: "A center is absent, and the ESTIMATE is bad or has failed: {{ $labels.kind }}."}
       - alert: TielineAlarmsUnacknowledged
         expr: max(sum by (instance) (tieline_constraint_alarms{alarm!="acknowledged"})) > 0
         for: 5m

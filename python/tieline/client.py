@@ -208,13 +208,21 @@ class Client:
         return Constraints.of(self._replicas.get(path))
 
     def acknowledge(
-        self, ids: str | Iterable[str], *, snapshot: int, note: str | None = None, solved: bool = False
+        self,
+        ids: str | Iterable[str],
+        *,
+        snapshot: int,
+        note: str | None = None,
+        solved: bool = False,
+        turn: int | None = None,
     ) -> Acknowledged:
-        """`snapshot` is that of the list which was seen. One ID that cannot be acknowledged raises `Refused`.
+        """`snapshot` and `turn` are those of the list that was seen. One ID that is not covered raises `Refused`.
 
-        If an estimate of it came first, only that counts as seen, unless `solved` says that its solution was.
+        Without `turn`, the first list of that snapshot counts as seen, or if `solved` the first of its solution.
         """
         body: dict[str, Any] = {"snapshot": int(snapshot), "note": note} | ({"study": None} if solved else {})
+        if turn is not None:
+            body["turn"] = int(turn)
         if isinstance(ids, str):
             path = f"/v1/constraints/{quote(ids, safe='')}/acknowledgement"
         else:

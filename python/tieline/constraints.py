@@ -41,6 +41,8 @@ class Constraints:
     cautions: tuple[Caution, ...]
     risks: tuple[Caution, ...]
     """Outages that collapse this center, or lose load here."""
+    turn: int | None = None
+    """Of the live list, for `acknowledge`."""
 
     @classmethod
     def of(cls, answer: Any) -> Constraints:
@@ -53,6 +55,7 @@ class Constraints:
             _table(answer["constraints"], columns).set_index("id"),
             Caution.all_of(answer) or (),
             Caution.all_of({"cautions": answer["risks"]}) or (),
+            answer.get("turn"),
         )
 
 
@@ -78,17 +81,19 @@ class Estimate:
     study: str
     measured_at: datetime
     absent: tuple[str, ...]
-    now: int
-    """This center's elements that it finds violated, like the next."""
-    after_outage: int
+    now: int | None
+    """This center's elements that it finds violated, like the next. None if it has failed."""
+    after_outage: int | None
     raised: int
     """The alarms that it has raised."""
+    cautions: tuple[Caution, ...] | None = None
+    """None from a center that runs a release before 0.10.0."""
 
     @classmethod
     def of(cls, data: Any) -> Estimate:
         measured_at = pd.Timestamp(data["measured_at"]).to_pydatetime()
         counts = data["now"], data["after_outage"], data["raised"]
-        return cls(data["snapshot"], data["study"], measured_at, tuple(data["absent"]), *counts)
+        return cls(data["snapshot"], data["study"], measured_at, tuple(data["absent"]), *counts, Caution.all_of(data))
 
 
 @dataclass(frozen=True, eq=False)

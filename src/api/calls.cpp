@@ -95,7 +95,7 @@ void Calls::metrics(Request& /*request*/, const Respond& respond) {
             }
           };
           read != nullptr ? self->alarm_metrics(*read->solution, send) : send("");
-          read != nullptr ? self->constraint_metrics(send) : send("");
+          healthy ? self->constraint_metrics(send) : send("");
         });
   });
 }

@@ -133,9 +133,10 @@ class Calls : public std::enable_shared_from_this<Calls> {
   std::weak_ptr<ReadQueue> large_models_;
   node::AnswerCache<Digest, std::string> solutions_;
   node::AnswerCache<Digest, std::string> areas_;
-  node::AnswerCache<std::tuple<Digest, std::uint64_t, std::uint64_t>, std::string> live_lists_;
+  node::AnswerCache<std::pair<Digest, std::uint64_t>, std::string> live_lists_;
   std::shared_ptr<Desk> desk_;
   std::string constraint_metrics_;
+  Instant constraint_metrics_until_;
   std::shared_ptr<History> history_ = std::make_shared<History>(service_, runtime_, identity_.membership);
 };
 

@@ -83,15 +83,19 @@ void Calls::events(Request& request, const Respond& respond) {
 
 std::string Calls::estimate_events(std::uint64_t& turn) const {
   const AlarmBook& book = desk_->known_book();
-  // A new stream is told of the estimate that stands, and of no earlier one.
-  const std::uint64_t first = turn == 0 ? book.shown().turn() : turn + 1;
   std::string events;
-  for (const AlarmSource& source : book.recent()) {
-    if (source.has_study() && source.turn() >= first) {
+  const auto tell = [&](const AlarmSource& source) {
+    if (source.has_study() && source.was_newest() && source.turn() > turn) {
       events += render_estimate_event(source, identity_.self.center, identity_.membership);
     }
+  };
+  // A new stream is told of the estimate that stands, and of no earlier one.
+  if (turn == 0) {
+    tell(book.has_unassessed() ? book.unassessed() : book.shown());
+  } else {
+    std::ranges::for_each(book.recent(), tell);
   }
-  turn = std::max(turn, book.shown().turn());
+  turn = std::max(turn, book.turn());
   return events;
 }
 

@@ -31,6 +31,7 @@ struct AcknowledgeOptions {
   bool all = false;
   bool solved = false;
   std::uint64_t snapshot = 0;
+  std::uint64_t turn = 0;
   std::string note;
 };
 
@@ -78,10 +79,12 @@ std::string remark_on(const Json& row) {
   static const std::map<std::string, std::string> doubts = {
       {"no_solution", "an outage that violated it has NO SOLUTION"},
       {"not_solved_here", "it is DARK OR UNSOLVED"},
-      {"darkens_buses", "an outage that violated it now DARKENS more buses"},
+      {"darkens_buses", "an outage that violated it DARKENS more buses, or may darken it"},
+      {"in_base_case", "the base case passes its limit for outages"},
+      {"switched_out", "it is switched out"},
       {"not_solved_since", "only a solution can show that it is gone"},
-      {"outage_removed", "its worst outage has left the list"},
-      {"limit_removed", "it no longer has a limit"},
+      {"outage_removed", "an outage that violated it has left the list"},
+      {"limit_removed", "it no longer has the limit that it passed"},
       {"element_removed", "the model no longer has it"}};
   std::vector<std::string> parts;
   if (const Json why = row.value("why", Json()); !why.is_null()) {
@@ -156,8 +159,9 @@ void print_list(const Json& answer, const ConstraintsOptions& options) {
   const bool is_live = answer.contains("alarms");
   if (is_live) {
     const Json& alarms = answer.at("alarms");
-    fmt::print("Alarms: {} unacknowledged, {} returned, {} acknowledged\n", text_of(alarms.at("unacknowledged")),
-               text_of(alarms.at("returned")), text_of(alarms.at("acknowledged")));
+    fmt::print("Alarms: {} unacknowledged, {} returned, {} acknowledged{}\n", text_of(alarms.at("unacknowledged")),
+               text_of(alarms.at("returned")), text_of(alarms.at("acknowledged")),
+               answer.contains("turn") ? ", as of turn " + text_of(answer.at("turn")) : "");
   }
   // The present state first, then what outages do here, and then what they do anywhere.
   Json cautions = answer.at("cautions");
@@ -277,6 +281,9 @@ void acknowledge(const AcknowledgeOptions& options) {
   if (options.solved) {
     given["study"] = nullptr;
   }
+  if (options.turn != 0) {
+    given["turn"] = options.turn;
+  }
   const std::string body = given.dump(-1, ' ', false, Json::error_handler_t::replace);
   const Json answer = expect(replica_client.insist(
       [&](Client& client) { return client.send("PUT", "/v1/constraints/acknowledgement", "application/json", body); },
@@ -284,8 +291,8 @@ void acknowledge(const AcknowledgeOptions& options) {
   fmt::print("Acknowledged: {}\n", answer.at("acknowledged").size());
   std::vector<std::string> flaws;
   if (const Json& later = answer.at("raised_since"); !later.empty()) {
-    flaws.push_back(
-        fmt::format("raised since snapshot {}, so look at them again: {}", options.snapshot, text_of(later)));
+    flaws.push_back(fmt::format("raised since snapshot {}, so look at them again, and give that list's --turn: {}",
+                                options.snapshot, text_of(later)));
   }
   if (const Json& none = answer.at("without_alarm"); !none.empty()) {
     flaws.push_back("without an alarm: " + text_of(none));
@@ -305,6 +312,8 @@ void add_acknowledge(CLI::App& app) {
       ->required()
       ->check(positive_id());
   command.add_flag("--solved", options->solved, "That list was of its solution, and not of an estimate before it");
+  command.add_option("--turn", options->turn, "That of the list too. Default: the first list of that snapshot")
+      ->check(positive_id());
   command.add_option("--note", options->note, "For your colleagues, and the handover");
   command.callback([options] { acknowledge(*options); });
 }

@@ -107,10 +107,16 @@ class Watcher {
       fmt::print("{}\n", printable(data));
       return;
     }
-    fmt::print(
-        "ESTIMATE of snapshot {} without {}. At {}, elements violated: {} now, {} after an outage; alarms raised: {}\n",
-        text_of(estimate.at("snapshot")), text_of(estimate.at("absent")), text_of(estimate.at("center")),
-        text_of(estimate.at("now")), text_of(estimate.at("after_outage")), text_of(estimate.at("raised")));
+    const std::string subject = fmt::format("ESTIMATE of snapshot {} without {}", text_of(estimate.at("snapshot")),
+                                            text_of(estimate.at("absent")));
+    if (estimate.at("now").is_null()) {
+      fmt::print("{}. {}", subject, caution_lines(estimate));
+      return;
+    }
+    const std::string cautions = caution_words(estimate);
+    fmt::print("{}. At {}, elements violated: {} now, {} after an outage; alarms raised: {}{}\n", subject,
+               text_of(estimate.at("center")), text_of(estimate.at("now")), text_of(estimate.at("after_outage")),
+               text_of(estimate.at("raised")), cautions.empty() ? "" : "; CAUTIONS: " + cautions);
   }
 
   const WatchOptions& options_;

@@ -21,6 +21,20 @@ constexpr CenterId neighbour{3};
 
 /// An alarm's ID and first snapshot, and a note.
 using Said = std::tuple<std::uint64_t, std::uint64_t, std::string>;
+/// With the snapshot that had raised it last, and how often it had been raised.
+using Confirmed = std::map<Said, std::pair<std::uint64_t, std::uint32_t>>;
+
+void expect_once_in(const Handover& handover, const Confirmed& confirmed) {
+  std::multiset<Said> kept;
+  for (const Handover::Entry* entry : handover.entries()) {
+    for (const center::Acknowledgement* each : entry->acknowledgements) {
+      kept.emplace(entry->alarm.id(), entry->alarm.first_snapshot(), each->note());
+    }
+  }
+  for (const auto& [said, raising] : confirmed) {
+    EXPECT_EQ(kept.count(said), 1) << std::get<2>(said);
+  }
+}
 
 class ControlRoom {
  public:
@@ -54,16 +68,13 @@ class ControlRoom {
       revisions.insert(await<LiveList>([&](const auto& done) { desk_at(replica).live(false, done); }).revision);
     }
     EXPECT_EQ(revisions.size(), 1);
-    const auto all = await<Handover>([&](const auto& done) { desk_at(replicas_.back()).handover({}, done); });
-    std::set<Said> kept;
+    const auto all =
+        await<std::shared_ptr<const Handover>>([&](const auto& done) { desk_at(replicas_.back()).handover({}, done); });
     std::set<std::uint64_t> alarmed;
-    for (const center::Alarm& alarm : all.alarms) {
-      alarmed.insert(alarm.id());
-      for (const center::Acknowledgement& each : alarm.acknowledgements()) {
-        kept.emplace(alarm.id(), alarm.first_snapshot(), each.note());
-      }
+    for (const Handover::Entry* entry : all->entries()) {
+      alarmed.insert(entry->alarm.id());
     }
-    EXPECT_THAT(kept, ::testing::IsSupersetOf(confirmed_));
+    expect_once_in(*all, confirmed_);
     for (int snapshot = 1; snapshot <= snapshots; ++snapshot) {
       add_violated_in(snapshot);
     }
@@ -97,18 +108,12 @@ class ControlRoom {
 
   void add_violated_in(int snapshot) {
     if (federation_.outcome(snapshot).has_published()) {
-      Services& at = services_at(replicas_.front());
-      const auto read =
-          await<node::SolutionRead>([&](const auto& done) { at.service->solution(SnapshotId(snapshot), false, done); });
-      note_violated(*await<std::shared_ptr<const Constraints>>(
-          [&](const auto& done) { at.desk->sources().constraints(read.solution, std::nullopt, done); }));
-    }
-  }
-
-  void note_violated(const Constraints& constraints) {
-    for (const Constraint& row : constraints.rows()) {
-      if (row.is_violated()) {
-        violated_.insert(raw(row.id));
+      const auto constraints = await<std::shared_ptr<const Constraints>>(
+          [&](const auto& done) { desk_at(replicas_.front()).constraints(SnapshotId(snapshot), std::nullopt, done); });
+      for (const Constraint& row : constraints->rows()) {
+        if (row.is_violated()) {
+          violated_.insert(raw(row.id));
+        }
       }
     }
   }
@@ -151,39 +156,50 @@ class ControlRoom {
     call(random_.pick(replicas_), [this, before = confirmed_](Desk& desk) {
       desk.live(false, [this, before](const node::Answer<LiveList>& answer) {
         if (const auto* list = std::get_if<LiveList>(&answer)) {
-          look_at(*list, before);
+          look_at(*list->book, before);
+        }
+      });
+      desk.handover({}, [before](const node::Answer<std::shared_ptr<const Handover>>& answer) {
+        if (const auto* handover = std::get_if<std::shared_ptr<const Handover>>(&answer)) {
+          expect_once_in(**handover, before);
         }
       });
     });
   }
 
-  void look_at(const LiveList& list, const std::set<Said>& confirmed_before) {
-    estimates_seen_ += list.source.has_study() ? 1 : 0;
-    note_violated(*list.constraints);
-    for (const Constraint& row : list.constraints->rows()) {
-      const center::Alarm* alarm = find_alarm(*list.book, row.id);
-      EXPECT_TRUE(!row.is_violated() || (alarm != nullptr && latch_of(*alarm) != Latch::returned));
+  void look_at(const AlarmBook& book, const Confirmed& confirmed_before) {
+    estimates_seen_ += book.shown().has_study() ? 1 : 0;
+    for (const center::ConstraintList::Row& row : book.list().rows()) {
+      if (row.level() != raw(Level::warning)) {
+        violated_.insert(row.id());
+        const center::Alarm* alarm = find_alarm(book, ConstraintId{row.id()});
+        EXPECT_TRUE(alarm != nullptr && latch_of(*alarm) != Latch::returned);
+      }
     }
-    for (const auto& [id, first_snapshot, note] : confirmed_before) {
-      const center::Alarm* alarm = find_alarm(*list.book, ConstraintId{id});
+    for (const auto& [said, raising] : confirmed_before) {
+      const auto& [id, first_snapshot, note] = said;
+      const center::Alarm* alarm = find_alarm(book, ConstraintId{id});
       EXPECT_TRUE(alarm == nullptr || alarm->first_snapshot() != first_snapshot ||
-                  std::ranges::count(alarm->acknowledgements(), note, &center::Acknowledgement::note) == 1);
+                  std::pair(alarm->raised_snapshot(), alarm->times_raised()) != raising ||
+                  latch_of(*alarm) == Latch::acknowledged)
+          << note << " has no effect";
     }
-    if (!list.book->alarms().empty()) {
-      acknowledge(random_.pick(list.book->alarms()), SnapshotId{list.source.snapshot()});
+    if (!book.alarms().empty()) {
+      acknowledge(random_.pick(book.alarms()),
+                  {SnapshotId{book.shown().snapshot()}, book.shown().study(), book.turn()});
     }
   }
 
-  void acknowledge(const center::Alarm& alarm, SnapshotId seen) {
+  void acknowledge(const center::Alarm& alarm, const Seen& seen) {
     constexpr int most_for_an_element = 20;
     const int count = ++tries_[alarm.id()];
     const Said said(alarm.id(), alarm.first_snapshot(), fmt::format("note {}", count));
     const AcknowledgementRequest request{{ConstraintId{alarm.id()}}, seen, "anna", std::get<2>(said)};
-    const auto send = [=, this](Desk& desk) {
-      desk.acknowledge(request, [this, said](const node::Answer<Acknowledged>& answer) {
+    const auto send = [=, this, raising = std::pair(alarm.raised_snapshot(), alarm.times_raised())](Desk& desk) {
+      desk.acknowledge(request, [this, said, raising](const node::Answer<Acknowledged>& answer) {
         if (const auto* saved = std::get_if<Acknowledged>(&answer);
             saved != nullptr && saved->results.front() == AcknowledgementResult::saved) {
-          confirmed_.insert(said);
+          confirmed_.emplace(said, raising);
         }
       });
     };
@@ -197,7 +213,7 @@ class ControlRoom {
   simulation::Random random_;
   std::vector<ReplicaId> replicas_ = federation_.membership().replicas_of(own);
   std::map<std::pair<ReplicaId, std::uint64_t>, Services> services_;
-  std::set<Said> confirmed_;
+  Confirmed confirmed_;
   std::set<std::uint64_t> violated_;
   std::map<std::uint64_t, int> tries_;
   int estimates_seen_ = 0;

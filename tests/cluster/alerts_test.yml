@@ -119,6 +119,7 @@ tests:
     interval: 30s
     input_series:
       - {series: 'tieline_constraints{instance="a",source="estimate",level="now"}', values: 0x4 1x20}
+      - {series: 'tieline_constraints_cautions{instance="a",source="estimate",kind="dark_here",level="alarm"}', values: 0x4 1x20}
       - {series: 'tieline_constraint_alarms{instance="a",alarm="acknowledged"}', values: 7x25}
       - {series: 'tieline_constraint_alarms{instance="a",alarm="unacknowledged"}', values: 0x4 1x20}
     promql_expr_test:
@@ -127,4 +128,5 @@ tests:
         eval_time: 9m
         exp_samples:
           - {labels: '{alertname="TielineViolationInAnEstimate"}', value: 1}
+          - {labels: '{alertname="TielineEstimateInTrouble"}', value: 1}
           - {labels: '{alertname="TielineAlarmsUnacknowledged"}', value: 1}

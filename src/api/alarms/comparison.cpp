@@ -46,9 +46,7 @@ std::vector<grid::BusIndex> true_buses_of(const grid::Grid& model, const grid::S
 class Index {
  public:
   explicit Index(const Findings& findings)
-      : findings_(findings),
-        names_(*findings.area().solver, *findings.area().readings, unused_),
-        lines_(grid::table_size(model_, Table::branch)) {
+      : findings_(findings), names_(*findings.area().solver, *findings.area().readings, unused_) {
     for (const auto* list : {&report_.violations, &findings.by_pieces().violations, &report_.past_outage_limits}) {
       for (const ViolationReport& violation : *list) {
         listed_.insert(identity(piece_at(row_of(violation)), violation, violation.outage));
@@ -59,14 +57,6 @@ class Index {
         const TableRow row = row_of(violation);
         violated_.try_emplace(whole_at(row), row);
       }
-    }
-    for (const solver::BranchReport& branch : report_.branches) {
-      if (const auto position = names_.position_of(Table::branch, branch.element)) {
-        lines_[*position] = {branch.rated, branch.from_mva != 0.0};
-      }
-    }
-    for (const solver::TieReport& tie : report_.ties) {
-      lines_[names_.position_of(tie.id)] = {tie.rated, tie.power_mva != 0.0};
     }
     for (const solver::LossReport& loss : findings.both_stages().losses) {
       losses_[loss.outage] = loss;
@@ -105,44 +95,12 @@ class Index {
                             &solver::LossReport::lost_load_mw);
   }
 
-  /// About a violation that it does not list. There is none only if that limit was judged again, and holds.
-  [[nodiscard]] std::optional<Doubt> doubt(TableRow row, const ViolationReport& earlier) const {
-    if (!is_energised(row)) {
-      return Doubt::not_solved_here;
-    }
-    if (lacks_limit(row, earlier)) {
-      return Doubt::limit_removed;
-    }
-    if (earlier.outage) {
-      const peer::OutageResult* outage = findings_.outage(*earlier.outage);
-      if (outage == nullptr) {
-        return Doubt::outage_removed;
-      }
-      const peer::OutageResult& result = findings_.staged(*outage);
-      if (result.no_solution() != peer::REASON_NONE) {
-        return Doubt::no_solution;
-      }
-      // Only the outage's own state says which buses those are, and only to their owner.
-      if (result.islanding() || loss_in(result).dark_buses > 0) {
-        return Doubt::darkens_buses;
-      }
-      if (report_.unlisted_violations > 0) {
-        return Doubt::too_many;
-      }
-    }
-    return listed_.contains(identity(piece_at(row), earlier, std::nullopt)) ? std::optional(Doubt::in_base_case)
-                                                                            : std::nullopt;
-  }
+  [[nodiscard]] Judge judge() { return {findings_.solution().assessment, findings_.whole_area(), report_, names_}; }
 
  private:
   /// A branch, or the bus that a node belongs to.
   using Element = std::pair<Table, std::int32_t>;
   using Identity = std::tuple<Element, center::ViolationKind, std::uint8_t, bool, solver::OutageKey>;
-
-  struct Line {
-    solver::Rated rated;
-    bool carries_power = false;
-  };
 
   [[nodiscard]] Element piece_at(TableRow row) const {
     return {row.table, row.table == Table::bus ? names_.bus_of(row.position) : row.position};
@@ -157,26 +115,6 @@ class Index {
             outage.value_or(solver::OutageKey{})};
   }
 
-  [[nodiscard]] const solver::BusReport& bus_at(grid::BusIndex node) const {
-    return report_.buses[names_.bus_of(node)];
-  }
-
-  [[nodiscard]] bool is_energised(TableRow row) const {
-    return row.table == Table::bus ? bus_at(row.position).energised
-                                   : bus_at(grid::bus_at_end(model_, row.position, false)).energised &&
-                                         bus_at(grid::bus_at_end(model_, row.position, true)).energised;
-  }
-
-  [[nodiscard]] bool lacks_limit(TableRow row, const ViolationReport& like) const {
-    if (row.table == Table::bus) {
-      const solver::BusReport& bus = bus_at(row.position);
-      return !(like.kind == center::VIOLATION_KIND_LOW_VOLTAGE ? bus.has_lower_limit : bus.has_upper_limit);
-    }
-    const auto& [rated, carries_power] = lines_[row.position];
-    const std::uint8_t limits = like.outage ? rated.after_outage : rated.in_base_case;
-    return (carries_power || like.outage) && (limits & std::get<std::uint8_t>(limit_of(like))) == 0;
-  }
-
   [[nodiscard]] solver::LossReport loss_in(const peer::OutageResult& result) const {
     const auto found = losses_.find(solver::OutageKey{result.key()});
     return found != losses_.end() && result.no_solution() == peer::REASON_NONE ? found->second : solver::LossReport();
@@ -189,7 +127,6 @@ class Index {
       true_buses_of(model_, *findings_.area().readings, findings_.area().solver->physics().rules);
   JsonWriter unused_;
   EquipmentNames names_;
-  std::vector<Line> lines_;  ///< By position in Table::branch.
   absl::flat_hash_set<Identity> listed_;
   absl::flat_hash_set<Identity> carried_;
   absl::flat_hash_set<Element> carriers_;
@@ -204,13 +141,15 @@ std::optional<TableRow> moved(grid::Counterparts& counterparts, TableRow row) {
 
 /// Where nodes have been joined, a bus's violation may stand under another of them.
 void add_earlier(Comparison& result, Index& present, Index& earlier) {
+  const Judge judge = present.judge();
   grid::Counterparts forward(model_of(*result.before), model_of(*result.now));
   for (const ViolationReport* violation : result.before->violations()) {
     const std::optional<TableRow> row = moved(forward, earlier.row_of(*violation));
     if (row && present.lists(*row, *violation)) {
       present.carry_over(*row, *violation);
     } else {
-      const std::optional<Doubt> doubt = row ? present.doubt(*row, *violation) : Doubt::element_removed;
+      const std::optional<Doubt> doubt =
+          row ? judge.doubt(*row, *violation, result.now->stage()) : Doubt::element_removed;
       result.alarms.push_back({violation, doubt ? AlarmState::unknown : AlarmState::cleared, doubt});
     }
   }

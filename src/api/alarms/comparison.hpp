@@ -11,27 +11,12 @@
 #include <vector>
 
 #include "api/alarms/findings.hpp"
+#include "api/alarms/judge.hpp"
 
 namespace tieline::api {
 
 enum class AlarmState : std::uint8_t { raised, standing, cleared, unknown };
 inline constexpr std::array<std::string_view, 4> alarm_state_names = {"new", "standing", "cleared", "unknown"};
-
-/// Why a violation that is no longer listed has not been shown to be gone.
-enum class Doubt : std::uint8_t {
-  no_solution,
-  outage_removed,
-  not_solved_here,
-  in_base_case,
-  too_many,
-  darkens_buses,
-  element_removed,
-  limit_removed,
-  other_settings
-};
-inline constexpr std::array<std::string_view, 9> doubt_names = {"no_solution",     "outage_removed", "not_solved_here",
-                                                                "in_base_case",    "too_many",       "darkens_buses",
-                                                                "element_removed", "limit_removed",  "other_settings"};
 
 struct Alarm {
   const solver::ViolationReport* violation = nullptr;  ///< The earlier solution's, if it is cleared or unknown.

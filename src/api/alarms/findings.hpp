@@ -31,10 +31,15 @@ class Findings {
   [[nodiscard]] const solver::AreaReport& by_pieces() const { return *by_pieces_; }
   /// With the settled states under their stored keys.
   [[nodiscard]] const solver::AreaReport& both_stages() const { return *both_stages_; }
-  [[nodiscard]] std::vector<Caution> cautions(const Membership& membership) const {
+  /// With that as its report.
+  [[nodiscard]] node::AreaRead whole_area() const {
     node::AreaRead whole = area_;
     whole.report = both_stages_;
-    return cautions_of(*solution_, whole, std::nullopt, fit_, membership);
+    return whole;
+  }
+  [[nodiscard]] Stage stage() const { return stage_; }
+  [[nodiscard]] std::vector<Caution> cautions(const Membership& membership) const {
+    return cautions_of(*solution_, whole_area(), std::nullopt, fit_, membership);
   }
   /// Those that the area lists, the worst first.
   [[nodiscard]] const std::vector<const solver::ViolationReport*>& violations() const { return violations_; }

@@ -9,8 +9,8 @@ const fields = byId("acknowledge-form").elements;
 let seen = null;
 
 /** `all` are further rows to offer. */
-export function askToAcknowledge({ snapshot, study }, rows, all = rows) {
-  seen = { snapshot, study, rows, all };
+export function askToAcknowledge({ snapshot, study, turn }, rows, all = rows) {
+  seen = { snapshot, study, turn, rows, all };
   byId("acknowledge-subject").textContent =
     `${rows.length ? some(rows.map((row) => row.title + (row.note ? ` (${row.acknowledged_by}: ${row.note})` : "")), "; ")
       : "Nothing on this page"}, as in snapshot ${snapshot}.`;
@@ -24,11 +24,11 @@ export function askToAcknowledge({ snapshot, study }, rows, all = rows) {
 
 async function acknowledge() {
   const mostInACall = 10000;
-  const { snapshot, study, rows, all } = seen;
+  const { snapshot, study, turn, rows, all } = seen;
   const ids = (fields.all.checked ? all : rows).map((row) => row.id);
   const raised = [];
   for (let first = 0; first < ids.length; first += mostInACall) {
-    const body = { snapshot: `${snapshot}`, study, note: fields.note.value.trim(), constraints: ids.slice(first, first + mostInACall) };
+    const body = { snapshot: `${snapshot}`, study, turn, note: fields.note.value.trim(), constraints: ids.slice(first, first + mostInACall) };
     const answer = await sendAtAnyReplica("PUT", "/v1/constraints/acknowledgement", JSON.stringify(body), fields.token.value);
     raised.push(...answer.raised_since);
   }

@@ -20,7 +20,8 @@ const ownFirst = (a, b) => a.includes("replicas in reach") - b.includes("replica
 /** The present state first, then what outages do here, and then what they do anywhere. */
 function cautionsOf({ latest, past, live }) {
   const list = past ? past.list : live;
-  const cautions = (list?.source === "estimate" ? list : (past ?? latest)?.area ?? list)?.cautions ?? [];
+  const isBehind = !past && list?.source !== "estimate" && latest?.solution.snapshot > (list?.snapshot ?? 0);
+  const cautions = (isBehind ? latest.area : list)?.cautions ?? [];
   const ofLevel = (wanted) => cautions.filter(({ level }) => level === wanted);
   return [...ofLevel("alarm"), ...(list?.risks ?? []), ...ofLevel("caution")];
 }

@@ -42,9 +42,11 @@ export const peakText = (peak) =>
 export const doubts = {
   no_solution: "an outage that violated it has no solution",
   not_solved_here: "it is dark or unsolved",
-  darkens_buses: "an outage that violated it now darkens more buses",
-  outage_removed: "its worst outage has left the list",
-  limit_removed: "it no longer has a limit",
+  darkens_buses: "an outage that violated it darkens more buses, or may darken it",
+  in_base_case: "the base case passes its limit for outages",
+  switched_out: "it is switched out",
+  outage_removed: "an outage that violated it has left the list",
+  limit_removed: "it no longer has the limit that it passed",
   element_removed: "the model no longer has it",
   not_solved_since: "only a solution can show that it is gone",
 };

@@ -1,136 +1,18 @@
 #include "api/constraints/book.hpp"
 
 #include <algorithm>
-#include <iterator>
+
+#include "api/constraints/excess.hpp"
+#include "api/constraints/listing.hpp"
+#include "api/constraints/violating_outages.hpp"
 
 namespace tieline::api {
 namespace {
 
-using center::Acknowledgement;
 using center::Alarm;
-using Excess = Alarm::Excess;
-using solver::OutageKey;
 
 /// An hour or two. An acknowledgement of an older list is refused.
 constexpr int most_recent = 240;
-constexpr int most_acknowledgements = 32;
-/// Beyond so many, an alarm forgets the outages that it has been solved and sound after.
-constexpr std::size_t most_former_outages = 256;
-
-/// As a share of a rating, or in pu.
-double deadband_of(const Alarm& alarm) {
-  return alarm.is_flow() ? 0.02 : 0.005;
-}
-
-double worsening_of(const Alarm& alarm) {
-  return alarm.is_flow() ? 0.05 : 0.01;
-}
-
-bool is_clear(const Alarm& alarm, const Stress& stress) {
-  return stress.excess() <= -deadband_of(alarm);
-}
-
-bool is_clear(const Alarm& alarm, const Constraint& row) {
-  return !row.is_violated() && is_clear(alarm, row.base) && (!row.worst || is_clear(alarm, row.worst->stress));
-}
-
-Excess excess_of(const Constraint& row) {
-  Excess excess;
-  const auto base = static_cast<float>(std::max(row.base.excess(), 0.0));
-  row.base.side == center::VIOLATION_KIND_LOW_VOLTAGE ? excess.set_low(base) : excess.set_high(base);
-  excess.set_high_after_outage(static_cast<float>(row.high_excess_after_outage));
-  excess.set_low_after_outage(static_cast<float>(row.low_excess_after_outage));
-  return excess;
-}
-
-bool is_much_worse(const Alarm& alarm, const Excess& now, const Excess& before) {
-  return std::max({now.high() - before.high(), now.low() - before.low(),
-                   now.high_after_outage() - before.high_after_outage(),
-                   now.low_after_outage() - before.low_after_outage()}) >= worsening_of(alarm);
-}
-
-void lower(Excess& least, const Excess& now) {
-  least.set_high(std::min(least.high(), now.high()));
-  least.set_low(std::min(least.low(), now.low()));
-  least.set_high_after_outage(std::min(least.high_after_outage(), now.high_after_outage()));
-  least.set_low_after_outage(std::min(least.low_after_outage(), now.low_after_outage()));
-}
-
-/// Two keys that share it can only hold an alarm for longer.
-std::uint32_t half_of(OutageKey key) {
-  return static_cast<std::uint32_t>(raw(key));
-}
-
-std::uint64_t darkening_of(OutageKey key, std::uint32_t buses) {
-  return std::uint64_t{half_of(key)} << 32 | buses;
-}
-
-/// In order.
-std::vector<std::uint32_t> halves_of(std::span<const OutageKey> keys) {
-  std::vector<std::uint32_t> halves(keys.size());
-  std::ranges::transform(keys, halves.begin(), half_of);
-  std::ranges::sort(halves);
-  return halves;
-}
-
-std::vector<std::uint32_t> unsolved_among(const Alarm& alarm, const std::vector<std::uint32_t>& unsolved) {
-  std::vector<std::uint32_t> found;
-  std::ranges::set_intersection(alarm.outages(), unsolved, std::back_inserter(found));
-  return found;
-}
-
-/// Which buses those are is not listed, and its element may be among them.
-bool darkens_more(const Alarm& alarm, const std::vector<std::uint64_t>& darkenings) {
-  return std::ranges::any_of(alarm.outages(), [&](std::uint32_t half) {
-    const auto now = std::ranges::lower_bound(darkenings, std::uint64_t{half} << 32);
-    if (now == darkenings.end() || *now >> 32 != half) {
-      return false;
-    }
-    const auto as_many = std::ranges::lower_bound(alarm.darkenings(), *now);
-    return as_many == alarm.darkenings().end() || *as_many >> 32 != half;
-  });
-}
-
-bool is_held(const Alarm& alarm) {
-  return alarm.doubt() != Alarm::NONE && alarm.doubt() < Alarm::OUTAGE_REMOVED;
-}
-
-/// What a solution cannot tell of an element that it does not violate.
-class Doubts {
- public:
-  explicit Doubts(const Constraints& solution) : solution_(solution), unsolved_(halves_of(solution.unsolved())) {
-    for (const auto& [key, buses] : solution.dark_buses()) {
-      darkenings_.push_back(darkening_of(key, buses));
-    }
-    std::ranges::sort(darkenings_);
-  }
-
-  [[nodiscard]] Alarm::Doubt about(const Alarm& alarm, const std::optional<Constraint>& row) const {
-    if (!row) {
-      return Alarm::ELEMENT_REMOVED;
-    }
-    if (std::isnan(row->base.value)) {
-      return Alarm::NOT_SOLVED_HERE;
-    }
-    if (!unsolved_among(alarm, unsolved_).empty()) {
-      return Alarm::NO_SOLUTION;
-    }
-    if (darkens_more(alarm, darkenings_)) {
-      return Alarm::DARKENS_BUSES;
-    }
-    if (std::isnan(row->base.limit) && row->base.value != 0) {
-      return Alarm::LIMIT_REMOVED;
-    }
-    const bool has_left =
-        alarm.has_peak_after_outage() && !solution_.lists(OutageKey{alarm.peak_after_outage().outage()});
-    return has_left ? Alarm::OUTAGE_REMOVED : Alarm::NONE;
-  }
-
- private:
-  const Constraints& solution_;
-  std::vector<std::uint32_t> unsolved_;
-  std::vector<std::uint64_t> darkenings_;
-};
 
 bool is_past_peak(const Alarm::Peak& peak, const Stress& stress) {
   return peak.limit() == 0 || stress.share_past() > std::abs(peak.value() / peak.limit() - 1);
@@ -149,36 +31,29 @@ bool replaces_shown(const AlarmBook& book, const AlarmSource& source) {
            shown.measured_at_us() <= source.measured_at_us();
   }
   if (shown.has_study() && shown.snapshot() == source.snapshot()) {
-    return source.absent_size() <= shown.absent_size();
+    return source.lack() == AlarmSource::NOTHING && source.absent_size() <= shown.absent_size();
   }
   return source.snapshot() > book.solution().snapshot() && is_older(shown, source);
-}
-
-/// 0 if the list has not shown it lately.
-std::uint64_t turn_of(const AlarmBook& book, const Seen& seen) {
-  const auto found = std::ranges::find_if(book.recent(), [&](const AlarmSource& source) {
-    return source.turn() > 0 && source.snapshot() == raw(seen.snapshot) &&
-           seen.study.value_or(source.study()) == source.study();
-  });
-  return found == book.recent().end() ? 0 : found->turn();
-}
-
-Seen seen_for(const Acknowledgement& given) {
-  return {SnapshotId{given.snapshot()}, given.has_study() ? std::optional(given.study()) : std::nullopt};
 }
 
 /// What one source does to the alarms.
 class Taking {
  public:
-  Taking(AlarmBook& book, AlarmSource& source, const Constraints& constraints)
-      : book_(book), source_(source), constraints_(constraints), unsolved_(halves_of(constraints.unsolved())) {}
+  Taking(AlarmBook& book, AlarmSource& source, const Constraints& constraints, const Constraints* solution)
+      : book_(book), source_(source), constraints_(constraints), solution_(solution) {}
 
   void add_new_alarms() {
+    absl::flat_hash_map<ConstraintId, const Alarm*> ended;
+    for (const Alarm& alarm : book_.ended()) {
+      if (is_overtaken_ && alarm.since_us() <= source_.measured_at_us()) {
+        ended[ConstraintId{alarm.id()}] = &alarm;
+      }
+    }
     std::vector<ConstraintId> fresh;
     for (const Constraint& row : constraints_.rows()) {
-      source_.set_violated_now(source_.violated_now() + (row.level == Level::now ? 1 : 0));
-      source_.set_violated_after_outage(source_.violated_after_outage() + (row.level == Level::after_outage ? 1 : 0));
-      if (row.is_violated() && find_alarm(book_, row.id) == nullptr) {
+      const auto earlier = ended.find(row.id);
+      if (row.is_violated() && find_alarm(book_, row.id) == nullptr &&
+          (earlier == ended.end() || is_news(*earlier->second, row))) {
         fresh.push_back(row.id);
       }
     }
@@ -195,54 +70,93 @@ class Taking {
 
   void update(Alarm& alarm) {
     const std::optional<Constraint> row = constraints_.find(ConstraintId{alarm.id()});
-    const Excess excess = row ? excess_of(*row) : Excess();
     if (row && row->is_violated()) {
-      note_violation(alarm, *row, excess);
+      note_violation(alarm, *row);
     }
-    if (source_.turn() == 0) {
+    if (row && source_.has_study() && !is_overtaken_ && (!is_clear(alarm, *row) || std::isnan(row->base.value))) {
+      *alarm.mutable_estimated() = mark_of(std::max(alarm.estimated(), source_, is_older));
+      alarm.set_is_clear(false);
+    }
+    if (!source_.was_newest()) {
       return;
     }
-    *alarm.mutable_previous() = std::exchange(*alarm.mutable_latest(), excess);
-    lower(*alarm.mutable_least(), excess);
-    alarm.set_is_estimated(source_.has_study() && (alarm.is_estimated() || (row && !is_clear(alarm, *row))));
+    *alarm.mutable_previous() = std::exchange(*alarm.mutable_latest(), row ? excess_of(*row) : AlarmExcess());
+    lower(*alarm.mutable_least(), alarm.latest());
     // One that comes back from the dark past its limit is news too.
-    if (row && is_clear(alarm, row->base)) {
+    if (row && alarm.has_been_now() && is_clear(alarm, row->base)) {
       alarm.set_has_been_now(false);
+      alarm.set_now_until_us(source_.measured_at_us() - 1);
     }
   }
 
  private:
-  void note_violation(Alarm& alarm, const Constraint& row, const Excess& excess) {
+  [[nodiscard]] bool is_news(const Alarm& alarm, const Constraint& row) const {
+    const bool is_late = !source_.was_newest();
+    const bool becomes_now = row.level == Level::now && !alarm.has_been_now() &&
+                             (!is_late || source_.measured_at_us() > alarm.now_until_us());
+    if (alarm.times_raised() == 0 || becomes_now || (alarm.has_been_clear() && !is_overtaken_)) {
+      return true;
+    }
+    const auto is_worse_than = [&, excess = excess_of(row)](const AlarmExcess& before) {
+      return is_much_worse(alarm, excess, before);
+    };
+    if (!alarm.has_acknowledged()) {
+      return is_worse_than(is_late ? alarm.raised_excess() : alarm.least());
+    }
+    // Whoever has acknowledged a later state has also seen what the alarm was raised for.
+    const bool is_history = is_late && !is_older(acknowledgement_of(book_, alarm).shown(), source_);
+    return is_worse_than(alarm.acknowledged()) && (!is_history || is_worse_than(alarm.raised_excess()));
+  }
+
+  void raise(Alarm& alarm, const Constraint& row) {
+    alarm.clear_acknowledged();
+    alarm.clear_acknowledgement();
+    alarm.set_raised_snapshot(source_.snapshot());
+    alarm.set_raised_study(source_.study());
+    alarm.set_raised_at_us(source_.measured_at_us());
+    alarm.set_raised_in_turn(source_.turn());
+    *alarm.mutable_raised_excess() = excess_of(row);
+    *alarm.mutable_least() = source_.was_newest() ? alarm.raised_excess() : alarm.latest();
+    alarm.set_times_raised(alarm.times_raised() + 1);
+    source_.set_raised(source_.raised() + 1);
+  }
+
+  void note_violation(Alarm& alarm, const Constraint& row) {
     alarm.set_is_flow(row.is_flow());
-    const bool becomes_now = row.level == Level::now && !alarm.has_been_now();
-    const bool is_raised =
-        alarm.times_raised() == 0 || becomes_now ||
-        is_much_worse(alarm, excess, alarm.has_acknowledged() ? alarm.acknowledged() : alarm.least());
-    if (is_raised || latch_of(alarm) == Latch::returned) {
-      alarm.set_covered_from_turn(book_.shown().turn());
-      *alarm.mutable_least() = excess;
-    }
+    const bool is_raised = is_news(alarm, row);
     if (is_raised) {
-      alarm.clear_acknowledged();
-      alarm.set_raised_snapshot(source_.snapshot());
-      alarm.set_times_raised(alarm.times_raised() + 1);
-      source_.set_raised(source_.raised() + 1);
+      raise(alarm, row);
     }
-    alarm.set_has_been_now(alarm.has_been_now() || becomes_now);
+    if (row.level == Level::now) {
+      source_.was_newest() ? alarm.set_has_been_now(true)
+                           : alarm.set_now_until_us(std::max(alarm.now_until_us(), source_.measured_at_us()));
+    }
+    describe(alarm, row);
+    if (is_overtaken_ && !is_raised) {
+      return;
+    }
     alarm.set_was_ever_solved(alarm.was_ever_solved() || !source_.has_study());
     alarm.set_is_violated(true);
     alarm.set_is_clear(false);
+    alarm.set_has_been_clear(false);
     alarm.clear_doubt();
     alarm.clear_returned_at_us();
-    describe(alarm, row);
-    note_outages(alarm, row);
+    // An estimate lacks the absent centers' outages, so it only adds to what is known.
+    alarm.set_limits_now(row.limits_now | (source_.has_study() ? alarm.limits_now() : 0));
+    alarm.set_limits_after_outage(row.limits_after_outage | (source_.has_study() ? alarm.limits_after_outage() : 0));
+    source_.has_study() ? add_estimated_outages(alarm, row, constraints_, solution_)
+                        : add_solved_outages(alarm, row, constraints_);
+    alarm.clear_checked();
+    alarm.set_may_be_dark(!alarm.outages().empty());
   }
 
   void describe(Alarm& alarm, const Constraint& row) const {
-    const grid::Grid& model = constraints_.model();
-    alarm.set_element(grid::number_at(model, row.row.table, row.row.position));
-    alarm.set_title(title_of(model, row.row));
-    alarm.set_kv(kv_of(model, row.row));
+    if (source_.was_newest() || alarm.title().empty()) {
+      const grid::Grid& model = constraints_.model();
+      alarm.set_element(grid::number_at(model, row.row.table, row.row.position));
+      alarm.set_title(title_of(model, row.row));
+      alarm.set_kv(kv_of(model, row.row));
+    }
     if (row.level == Level::now && is_past_peak(alarm.peak_now(), row.base)) {
       set_peak(*alarm.mutable_peak_now(), row.base);
     }
@@ -255,78 +169,41 @@ class Taking {
     }
   }
 
-  void note_outages(Alarm& alarm, const Constraint& row) const {
-    if (row.outages.empty()) {
-      return;
-    }
-    alarm.set_worst_outage(raw(*stored_key(row.worst->outage, row.worst->stage, constraints_.solution()->assessment)));
-    const std::vector<std::uint32_t> present = halves_of(row.outages);
-    std::vector<std::uint32_t> all;
-    std::ranges::set_union(alarm.outages(), present, std::back_inserter(all));
-    if (all.size() > present.size() + most_former_outages && !source_.has_study()) {
-      all.clear();
-      std::ranges::set_union(unsolved_among(alarm, unsolved_), present, std::back_inserter(all));
-    }
-    alarm.mutable_outages()->Assign(all.begin(), all.end());
-    std::vector<std::uint64_t> darkenings;
-    std::ranges::copy_if(alarm.darkenings(), std::back_inserter(darkenings), [&](std::uint64_t each) {
-      return std::ranges::binary_search(all, each >> 32) &&
-             (source_.has_study() || !std::ranges::binary_search(present, each >> 32));
-    });
-    for (const OutageKey key : row.outages) {
-      if (const auto dark = constraints_.dark_buses().find(key); dark != constraints_.dark_buses().end()) {
-        darkenings.push_back(darkening_of(key, dark->second));
-      }
-    }
-    std::ranges::sort(darkenings);
-    alarm.mutable_darkenings()->Assign(darkenings.begin(), std::ranges::unique(darkenings).begin());
-  }
-
   AlarmBook& book_;
   AlarmSource& source_;
   const Constraints& constraints_;
-  std::vector<std::uint32_t> unsolved_;
+  const Constraints* solution_;
+  /// An estimate that the book's solution has outdated.
+  bool is_overtaken_ = source_.has_study() && !source_.was_newest() && is_as_new(book_.solution(), source_);
 };
 
-bool may_end(const Alarm& alarm) {
-  return alarm.has_acknowledged() && alarm.is_clear() && !alarm.is_estimated() && !alarm.is_near_after_worst();
-}
-
-/// False if the alarm has it already.
-bool record(Alarm& alarm, const Acknowledgement& given) {
-  auto& all = *alarm.mutable_acknowledgements();
-  const auto is_same = [&](const Acknowledgement& each) {
-    return each.at_us() == given.at_us() && each.by() == given.by() && each.note() == given.note();
-  };
-  if (std::ranges::any_of(all, is_same) || (all.size() == most_acknowledgements && given.at_us() < all[0].at_us())) {
-    return false;
+void record(AlarmBook& book, AlarmSource source) {
+  book.set_turn(source.turn());
+  book.set_raised(book.raised() + source.raised());
+  book.set_clock_us(std::max(book.clock_us(), source.measured_at_us()));
+  if (!source.has_study()) {
+    source.clear_cautions();  // No event needs them.
+    *book.mutable_solution() = source;
   }
-  if (all.size() == most_acknowledgements) {
-    all.erase(all.begin());
+  source.clear_digest();
+  source.clear_model();
+  *book.add_recent() = std::move(source);
+  if (book.recent_size() > most_recent) {
+    *book.mutable_forgotten() = mark_of(std::max(book.forgotten(), book.recent(0), is_older));
+    book.mutable_recent()->DeleteSubrange(0, 1);
   }
-  *all.Add() = given;
-  return true;
-}
-
-bool acknowledge(const AlarmBook& book, Alarm& alarm, const Acknowledgement& given) {
-  const std::uint64_t turn = turn_of(book, seen_for(given));
-  const int count = alarm.acknowledgements_size();
-  // A proxy may deliver a call after a later one.
-  const bool is_overtaken =
-      alarm.has_acknowledged() && turn_of(book, seen_for(alarm.acknowledgements(count - 1))) > turn;
-  if (!record(alarm, given)) {
-    return false;
-  }
-  if (const int last = alarm.acknowledgements_size() - 1; is_overtaken) {
-    alarm.mutable_acknowledgements()->SwapElements(last - 1, last);
-  } else if (turn >= alarm.covered_from_turn()) {
-    const std::uint64_t age = book.shown().turn() - turn;
-    *alarm.mutable_acknowledged() = age == 0 ? alarm.latest() : (age == 1 ? alarm.previous() : alarm.least());
-  }
-  return true;
 }
 
 }  // namespace
+
+bool holds_an_alarm(Alarm::Doubt doubt) {
+  return doubt == Alarm::NO_SOLUTION || doubt == Alarm::NOT_SOLVED_HERE || doubt == Alarm::DARKENS_BUSES ||
+         doubt == Alarm::IN_BASE_CASE;
+}
+
+bool is_held(const Alarm& alarm) {
+  return !alarm.is_violated() && (holds_an_alarm(alarm.doubt()) || alarm.may_be_dark());
+}
 
 Latch latch_of(const Alarm& alarm) {
   if (alarm.has_acknowledged()) {
@@ -340,120 +217,79 @@ const Alarm* find_alarm(const AlarmBook& book, ConstraintId id) {
   return found != book.alarms().end() && found->id() == raw(id) ? &*found : nullptr;
 }
 
+const center::Acknowledgement& acknowledgement_of(const AlarmBook& book, const Alarm& alarm) {
+  const auto& all = book.acknowledgements();
+  const auto found = std::ranges::lower_bound(all, alarm.acknowledgement(), {}, &center::Acknowledgement::id);
+  return found != all.end() && found->id() == alarm.acknowledgement() ? *found
+                                                                      : center::Acknowledgement::default_instance();
+}
+
+AlarmSource mark_of(const AlarmSource& source) {
+  AlarmSource mark;
+  mark.set_snapshot(source.snapshot());
+  mark.set_measured_at_us(source.measured_at_us());
+  if (source.has_study()) {
+    mark.set_study(source.study());
+  }
+  return mark;
+}
+
 bool is_older(const AlarmSource& first, const AlarmSource& second) {
   return std::pair(first.measured_at_us(), first.snapshot()) < std::pair(second.measured_at_us(), second.snapshot());
 }
 
-bool has_taken(const AlarmBook& book, const AlarmSource& estimate) {
-  return !is_older(book.forgotten(), estimate) || std::ranges::any_of(book.recent(), [&](const AlarmSource& each) {
-    return each.has_study() && each.study() == estimate.study();
+bool is_as_new(const AlarmSource& source, const AlarmSource& other) {
+  return source.snapshot() >= other.snapshot() || source.measured_at_us() > other.measured_at_us();
+}
+
+bool has_taken(const AlarmBook& book, const AlarmSource& source) {
+  return std::ranges::any_of(book.recent(), [&](const AlarmSource& each) {
+    return each.snapshot() == source.snapshot() && each.study() == source.study();
   });
 }
 
-void take(AlarmBook& book, AlarmSource source, const Constraints& constraints) {
-  if (replaces_shown(book, source)) {
-    source.set_turn(book.shown().turn() + 1);
-    *book.mutable_shown() = source;
-  }
-  // A second estimate of a past snapshot would raise anew what has been dealt with since the first.
-  if (source.turn() > 0 || !source.has_study() ||
-      std::ranges::count(book.recent(), source.snapshot(), &AlarmSource::snapshot) == 0) {
-    Taking taking(book, source, constraints);
+bool was_shown(const AlarmSource& source) {
+  return source.was_newest() && source.lack() == AlarmSource::NOTHING;
+}
+
+void take(AlarmBook& book, AlarmSource source, const Constraints& constraints, const Constraints* solution) {
+  source.set_turn(book.turn() + 1);
+  source.set_was_newest(replaces_shown(book, source));
+  summarise(source, constraints);
+  // A second estimate of a snapshot that is not shown does without more centers, or is of a state long past.
+  const auto is_of_its_snapshot = [&](const AlarmSource& each) {
+    return each.snapshot() == source.snapshot() && each.lack() == AlarmSource::NOTHING;
+  };
+  if (source.was_newest() || !source.has_study() || std::ranges::none_of(book.recent(), is_of_its_snapshot)) {
+    Taking taking(book, source, constraints, solution);
     taking.add_new_alarms();
     for (Alarm& alarm : *book.mutable_alarms()) {
       taking.update(alarm);
-      alarm.set_is_near_after_worst(alarm.is_near_after_worst() && source.has_study());
     }
   }
-  book.set_raised(book.raised() + source.raised());
-  if (!source.has_study()) {
-    *book.mutable_solution() = source;
-  }
-  source.clear_digest();
-  *book.add_recent() = std::move(source);
-  if (book.recent_size() > most_recent) {
-    *book.mutable_forgotten() = std::max(book.forgotten(), book.recent(0), is_older);
-    book.mutable_recent()->DeleteSubrange(0, 1);
-  }
-}
-
-void judge(AlarmBook& book, const Constraints& solution) {
-  const Doubts doubts(solution);
-  for (Alarm& alarm : *book.mutable_alarms()) {
-    const std::optional<Constraint> row = solution.find(ConstraintId{alarm.id()});
-    if (alarm.is_estimated() || (row && row->is_violated())) {
-      continue;
-    }
-    // Switching may have joined a node to a bus whose violation is listed under another.
-    constexpr double unlisted_excess = 1e-5;
-    alarm.set_is_violated(row && row->base.excess() > unlisted_excess);
-    alarm.set_doubt(doubts.about(alarm, row));
-    alarm.set_is_clear(!is_held(alarm) && (!row || is_clear(alarm, *row)));
-    if (alarm.is_violated() || is_held(alarm)) {
-      alarm.clear_returned_at_us();
-    } else if (alarm.returned_at_us() == 0) {
-      alarm.set_returned_at_us(book.solution().measured_at_us());
+  if (source.was_newest()) {
+    *book.mutable_shown() = source;
+    if (is_as_new(source, book.unassessed())) {
+      book.clear_unassessed();
     }
   }
+  record(book, std::move(source));
 }
 
-std::vector<OutageKey> outages_to_rebuild(const AlarmBook& book, std::size_t most) {
-  std::vector<OutageKey> keys;
-  for (const Alarm& alarm : book.alarms()) {
-    const OutageKey key{alarm.worst_outage()};
-    if (may_end(alarm) && alarm.has_worst_outage() && keys.size() < most && std::ranges::count(keys, key) == 0) {
-      keys.push_back(key);
-    }
+void take_unassessed(AlarmBook& book, AlarmSource source) {
+  source.set_turn(book.turn() + 1);
+  source.set_was_newest(replaces_shown(book, source) &&
+                        (!is_older(source, book.unassessed()) || source.snapshot() > book.unassessed().snapshot()));
+  if (source.was_newest()) {
+    *book.mutable_unassessed() = source;
   }
-  return keys;
-}
-
-void take_rebuilt(AlarmBook& book, const Constraints& solution, OutageKey outage, const solver::AreaReport& report) {
-  for (Alarm& alarm : *book.mutable_alarms()) {
-    if (alarm.has_worst_outage() && OutageKey{alarm.worst_outage()} == outage) {
-      const std::optional<Constraint> row = solution.find(ConstraintId{alarm.id()});
-      alarm.set_is_near_after_worst(row && !is_clear(alarm, solution.stress_in(report, row->row)));
-    }
+  if (!book.has_shown()) {
+    source.set_was_newest(true);
+    source.set_oldest_measured_at_us(source.measured_at_us());
+    (*book.mutable_shown() = source).clear_cautions();
+    *book.mutable_unassessed() = source;
   }
-}
-
-void end_cleared(AlarmBook& book) {
-  auto& alarms = *book.mutable_alarms();
-  const auto first_ended = std::stable_partition(alarms.pointer_begin(), alarms.pointer_end(),
-                                                 [](const Alarm* each) { return !may_end(*each); });
-  const auto kept = static_cast<int>(first_ended - alarms.pointer_begin());
-  for (int place = kept; place < alarms.size(); ++place) {
-    Alarm& alarm = *book.add_ended() = std::move(alarms[place]);
-    alarm.clear_outages();
-    alarm.clear_darkenings();
-    alarm.set_ended_at_us(std::max(book.solution().measured_at_us(), alarm.acknowledgements().rbegin()->at_us()));
-  }
-  alarms.DeleteSubrange(kept, alarms.size() - kept);
-}
-
-bool has_shown(const AlarmBook& book, const Seen& seen) {
-  return turn_of(book, seen) > 0;
-}
-
-bool is_covered(const AlarmBook& book, const Alarm& alarm, const Seen& seen) {
-  return turn_of(book, seen) >= alarm.covered_from_turn();
-}
-
-bool acknowledge(AlarmBook& book, const center::AcknowledgementInbox::Entry& entry) {
-  absl::flat_hash_map<std::uint64_t, std::uint64_t> first_snapshots;
-  for (int place = 0; place < std::min(entry.ids_size(), entry.first_snapshots_size()); ++place) {
-    first_snapshots[entry.ids(place)] = entry.first_snapshots(place);
-  }
-  bool is_new = false;
-  for (auto* alarms : {book.mutable_alarms(), book.mutable_ended()}) {
-    for (Alarm& alarm : *alarms) {
-      if (const auto found = first_snapshots.find(alarm.id());
-          found != first_snapshots.end() && found->second == alarm.first_snapshot()) {
-        is_new = acknowledge(book, alarm, entry.acknowledgement()) || is_new;
-      }
-    }
-  }
-  return is_new;
+  record(book, std::move(source));
 }
 
 }  // namespace tieline::api

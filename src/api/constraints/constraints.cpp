@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
 
 #include "api/equipment_names.hpp"
 #include "api/names.hpp"
@@ -75,27 +76,35 @@ bool comes_before(const Constraint& first, const Constraint& second) {
 
 class Constraints::Builder {
  public:
-  Builder(Constraints& result, const node::AreaRead& area, const Membership& membership)
-      : result_(result), area_(area), membership_(membership), names_(*area.solver, *area.readings, unused_) {
+  Builder(Constraints& result, const node::AreaRead& area, const center::InheritedIds& ids,
+          const Membership& membership)
+      : result_(result),
+        area_(area),
+        membership_(membership),
+        ids_(model_, ids),
+        names_(*area.solver, *area.readings, unused_) {
     index_outages();
-    index_elements();
   }
 
   void add(Stage stage) {
-    const auto report =
-        solver::by_true_buses(in_stage(area_.report, stage, assessment_), *area_.solver, *area_.readings);
+    const auto by_pieces = in_stage(area_.report, stage, assessment_);
+    const auto report = solver::by_true_buses(by_pieces, *area_.solver, *area_.readings);
+    if (!result_.judge_) {
+      result_.judge_.emplace(assessment_, area_, *report, names_);
+      index_elements();
+    }
     for (const auto* list : {&report->violations, &report->worst_unlisted}) {
       for (const ViolationReport& violation : *list) {
-        violation.outage ? add_violation_after_outage(violation, stage) : add_base_violation(violation);
+        add_violation(row_at(row_of(violation)), violation, stage);
       }
+    }
+    if (report != by_pieces) {
+      add_hidden_rows(*by_pieces, stage);
     }
     for (const ViolationReport& warning : report->warnings) {
       note_outage(row_at(row_of(warning)), {Stress::of(warning), *warning.outage, stage});
     }
     for (const solver::LossReport& loss : report->losses) {
-      if (loss.dark_buses > 0) {
-        result_.dark_buses_[loss.outage] = std::max(result_.dark_buses_[loss.outage], loss.dark_buses);
-      }
       if (loss.lost_load_mw > 0) {
         lost_mw_[loss.outage] = std::max(lost_mw_[loss.outage], loss.lost_load_mw);
       }
@@ -122,9 +131,14 @@ class Constraints::Builder {
     }
     std::ranges::sort(result_.rows_, comes_before);
     for (std::int32_t place = 0; Constraint & each : result_.rows_) {
+      if (!each.is_flow()) {
+        result_.row_of_piece_.try_emplace(names_.bus_of(each.row.position), place);
+      }
       element(each.row).in_rows = place++;
-      std::ranges::sort(each.outages);
-      each.outages.erase(std::ranges::unique(each.outages).begin(), each.outages.end());
+      order_outages(each);
+    }
+    for (auto& [piece, each] : result_.hidden_rows_) {
+      order_outages(each);
     }
     add_risks();
     const grid::Snapshot& readings = *area_.readings;
@@ -138,25 +152,22 @@ class Constraints::Builder {
     for (const peer::OutageResult& outage : assessment_.outages()) {
       const OutageKey key{outage.key()};
       result_.outages_[key].owner = CenterId{outage.center()};
-      if (outage.no_solution() != peer::REASON_NONE || outage.settled().no_solution() != peer::REASON_NONE) {
-        result_.unsolved_.push_back(key);
-      }
+      result_.by_half_[half_of(key)].push_back(key);
       if (outage.has_settled()) {
+        result_.outages_[key].settled = OutageKey{outage.settled().key()};
         instant_keys_[OutageKey{outage.settled().key()}] = key;
       }
     }
     for (std::int32_t position = 0; const OutageKey key : area_.solver->keys()) {
-      result_.outages_[key] = {result_.center(), position++};
+      Outage& own = result_.outages_[key];
+      own.owner = result_.center();
+      own.own_position = position++;
     }
   }
 
-  /// A line that has only been switched out may have dark ends too, and is then simply within its limits.
-  [[nodiscard]] bool is_blacked_out(std::int32_t branch) const {
-    const solver::AreaReport& report = *area_.report;
-    const auto is_dark = [&](bool to_end) {
-      return !report.buses[names_.bus_of(grid::bus_at_end(model_, branch, to_end))].energised;
-    };
-    return (report.lost_load_mw != 0 || report.lost_generation_mw != 0) && is_dark(false) && is_dark(true);
+  static void order_outages(Constraint& each) {
+    std::ranges::sort(each.outages);
+    each.outages.erase(std::ranges::unique(each.outages).begin(), each.outages.end());
   }
 
   void index_elements() {
@@ -166,7 +177,7 @@ class Constraints::Builder {
     result_.by_id_.reserve(ids_.buses.size() + ids_.branches.size());
     const auto add = [&](TableRow row, std::int32_t place) {
       element(row) = {stress_at(report, row.table, place), place};
-      if (row.table == Table::branch && is_blacked_out(row.position)) {
+      if (!result_.judge_->is_energised(report.buses, row) && !result_.judge_->is_switched_out(row)) {
         element(row).base.value = NAN;
       }
       result_.by_id_[ids_.at(row)] = row;
@@ -204,21 +215,35 @@ class Constraints::Builder {
     return result_.rows_[found.in_rows];
   }
 
-  void add_base_violation(const ViolationReport& violation) {
-    Constraint& each = row_at(row_of(violation));
+  void add_hidden_rows(const solver::AreaReport& by_pieces, Stage stage) {
+    for (const ViolationReport& violation : by_pieces.violations) {
+      if (const TableRow row = row_of(violation); row.table == Table::bus && element(row).in_rows == grid::no_row) {
+        const Constraint blank{.row = row, .base = element(row).base};
+        add_violation(result_.hidden_rows_.try_emplace(names_.bus_of(row.position), blank).first->second, violation,
+                      stage);
+      }
+    }
+  }
+
+  void add_violation(Constraint& each, const ViolationReport& violation, Stage stage) {
+    violation.outage ? add_violation_after_outage(each, violation, stage) : add_base_violation(each, violation);
+  }
+
+  static void add_base_violation(Constraint& each, const ViolationReport& violation) {
+    each.limits_now |= limit_passed_by(violation);
     if (const Stress stress = Stress::of(violation);
         std::exchange(each.level, Level::now) != Level::now || stress.share_past() > each.base.share_past()) {
       each.base = stress;
     }
   }
 
-  void add_violation_after_outage(ViolationReport violation, Stage stage) {
+  void add_violation_after_outage(Constraint& each, ViolationReport violation, Stage stage) {
     // The worst of too many to list are under their stored keys.
     if (const auto instant = instant_keys_.find(*violation.outage); instant != instant_keys_.end()) {
       violation.outage = instant->second;
       stage = Stage::settled;
     }
-    Constraint& each = row_at(row_of(violation));
+    each.limits_after_outage |= limit_passed_by(violation);
     each.level = std::min(each.level, Level::after_outage);
     each.outages.push_back(*violation.outage);
     note_outage(each, {Stress::of(violation), *violation.outage, stage});
@@ -265,7 +290,7 @@ class Constraints::Builder {
   const Membership& membership_;
   const peer::Assessment& assessment_ = result_.solution_->assessment;
   const grid::Grid& model_ = result_.model();
-  ElementIds ids_{model_};
+  ElementIds ids_;
   JsonWriter unused_;
   EquipmentNames names_;
   absl::flat_hash_map<OutageKey, OutageKey> instant_keys_;  ///< By that of the settled state.
@@ -273,12 +298,16 @@ class Constraints::Builder {
   std::map<OutageKey, float> margins_;
 };
 
-Constraints::Constraints(std::shared_ptr<const node::Solution> solution, const node::AreaRead& area,
-                         std::optional<Stage> stage, const Membership& membership)
-    : solution_(std::move(solution)), solver_(area.solver), lists_all_outages_(area.report->unlisted_violations == 0) {
+Constraints::Constraints(Inputs inputs, const center::InheritedIds& ids, const Membership& membership)
+    : solution_(std::move(inputs.solution)),
+      solver_(inputs.area.solver),
+      owners_keys_(std::move(inputs.owners_keys)),
+      lists_all_outages_(inputs.area.report->unlisted_violations == 0) {
+  const node::AreaRead& area = inputs.area;
+  const std::optional<Stage> stage = inputs.stage;
   warns_after_outages_ = area.report->warning_percent > 0;
   warning_percent_ = warns_after_outages_ ? area.report->warning_percent : Physics().warning_percent;
-  Builder builder(*this, area, membership);
+  Builder builder(*this, area, ids, membership);
   builder.add(stage.value_or(Stage::instant));
   if (!stage && solution_->assessment.is_settled()) {
     builder.add(Stage::settled);
@@ -296,9 +325,33 @@ std::optional<Constraint> Constraints::find(ConstraintId id) const {
   if (found == by_id_.end()) {
     return std::nullopt;
   }
-  const Element& each = element(found->second);
-  return each.in_rows == grid::no_row ? Constraint{.id = id, .row = found->second, .base = each.base}
-                                      : rows_[each.in_rows];
+  const TableRow row = found->second;
+  const Element& each = element(row);
+  if (each.in_rows != grid::no_row) {
+    return rows_[each.in_rows];
+  }
+  Constraint joined{.base = each.base};
+  if (row.table == Table::bus) {
+    const grid::BusIndex piece = judge_->piece_of(row.position);
+    if (const auto listed = row_of_piece_.find(piece); listed != row_of_piece_.end()) {
+      joined = rows_[listed->second];
+    } else if (const auto hidden = hidden_rows_.find(piece); hidden != hidden_rows_.end()) {
+      joined = hidden->second;
+    }
+  }
+  joined.id = id;
+  joined.row = row;
+  return joined;
+}
+
+OutageKey Constraints::owners_key(OutageKey outage) const {
+  const auto found = owners_keys_.find(outage);
+  return found == owners_keys_.end() ? outage : found->second;
+}
+
+std::span<const OutageKey> Constraints::outages_with(std::uint32_t half) const {
+  const auto found = by_half_.find(half);
+  return found == by_half_.end() ? std::span<const OutageKey>() : found->second;
 }
 
 Stress Constraints::stress_in(const solver::AreaReport& report, TableRow row) const {

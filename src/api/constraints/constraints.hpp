@@ -3,15 +3,17 @@
 // One row for each of a center's elements that is near or past a limit, now or after some outage.
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <cmath>
-#include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "api/alarms/cautions.hpp"
+#include "api/alarms/judge.hpp"
 #include "api/constraints/elements.hpp"
 #include "api/stages.hpp"
 
@@ -51,6 +53,8 @@ struct Constraint {
   double high_excess_after_outage = 0;
   double low_excess_after_outage = 0;
   std::vector<solver::OutageKey> outages;  ///< After which it has a listed violation, in order.
+  Limits limits_now = 0;                   ///< That it passes, like the next.
+  Limits limits_after_outage = 0;
 
   [[nodiscard]] bool is_flow() const { return row.table == grid::Table::branch; }
   [[nodiscard]] bool is_violated() const { return level != Level::warning; }
@@ -69,12 +73,23 @@ struct Risk {
   std::string message;
 };
 
+/// How an alarm stores an outage's key. Two keys that share it can only hold an alarm for longer.
+inline std::uint32_t half_of(solver::OutageKey key) {
+  return static_cast<std::uint32_t>(raw(key));
+}
+
 /// Those of a solution or of an estimate. It is made on a compute thread, and any thread may read it.
 class Constraints {
  public:
-  /// `area` is the base case's. Without a `stage`, an element has the worse of both.
-  Constraints(std::shared_ptr<const node::Solution> solution, const node::AreaRead& area, std::optional<Stage> stage,
-              const Membership& membership);
+  struct Inputs {
+    std::shared_ptr<const node::Solution> solution;
+    node::AreaRead area;         ///< The base case's.
+    std::optional<Stage> stage;  ///< Without one, an element has the worse of both.
+    /// The owner's key of each outage that an estimate has studied in an absent center's place.
+    absl::flat_hash_map<solver::OutageKey, solver::OutageKey> owners_keys;
+  };
+
+  Constraints(Inputs inputs, const center::InheritedIds& ids, const Membership& membership);
 
   [[nodiscard]] const std::shared_ptr<const node::Solution>& solution() const { return solution_; }
   [[nodiscard]] const grid::Grid& model() const { return solver_->model().grid; }
@@ -89,7 +104,8 @@ class Constraints {
   [[nodiscard]] bool warns_after_outages() const { return warns_after_outages_; }
 
   [[nodiscard]] bool has_row(ConstraintId id) const;
-  /// Any element's, also if it is not among the rows. Nothing if the model lacks it.
+  /// Any element's, also if it is not among the rows. A bus's violations belong to all its nodes. Nothing if the model
+  /// lacks it.
   [[nodiscard]] std::optional<Constraint> find(ConstraintId id) const;
   /// An element in the report of another state of the same snapshot.
   [[nodiscard]] Stress stress_in(const solver::AreaReport& report, grid::TableRow row) const;
@@ -98,11 +114,16 @@ class Constraints {
   [[nodiscard]] CenterId owner_of(solver::OutageKey outage) const { return outages_.at(outage).owner; }
   /// Empty for another center's.
   [[nodiscard]] std::string outage_title(solver::OutageKey outage) const;
-  [[nodiscard]] bool lists(solver::OutageKey outage) const { return outages_.contains(outage); }
-  /// The outages that darken buses here, and how many in the worse stage.
-  [[nodiscard]] const std::map<solver::OutageKey, std::uint32_t>& dark_buses() const { return dark_buses_; }
-  /// Those that lack a solution in either stage.
-  [[nodiscard]] const std::vector<solver::OutageKey>& unsolved() const { return unsolved_; }
+  /// As a solution has it.
+  [[nodiscard]] solver::OutageKey owners_key(solver::OutageKey outage) const;
+  [[nodiscard]] std::span<const solver::OutageKey> outages_with(std::uint32_t half) const;
+  /// Of an outage whose devices move.
+  [[nodiscard]] std::optional<solver::OutageKey> settled_key(solver::OutageKey outage) const {
+    return outages_.at(outage).settled;
+  }
+
+  [[nodiscard]] const Judge& judge() const { return *judge_; }
+  [[nodiscard]] std::size_t element_count() const { return by_id_.size(); }
 
  private:
   class Builder;
@@ -110,6 +131,7 @@ class Constraints {
   struct Outage {
     CenterId owner{};
     std::int32_t own_position = grid::no_row;
+    std::optional<solver::OutageKey> settled;
   };
 
   /// An element in the base case.
@@ -129,9 +151,13 @@ class Constraints {
   std::vector<Element> branches_;
   absl::flat_hash_map<ConstraintId, grid::TableRow> by_id_;
   absl::flat_hash_map<solver::OutageKey, Outage> outages_;
-  std::vector<solver::OutageKey> unsolved_;
-  std::map<solver::OutageKey, std::uint32_t> dark_buses_;
+  absl::flat_hash_map<std::uint32_t, absl::InlinedVector<solver::OutageKey, 1>> by_half_;
+  absl::flat_hash_map<solver::OutageKey, solver::OutageKey> owners_keys_;
+  std::optional<Judge> judge_;
   std::vector<Constraint> rows_;
+  absl::flat_hash_map<grid::BusIndex, std::int32_t> row_of_piece_;
+  /// Of the pieces of buses whose violations the rows have under another piece.
+  absl::flat_hash_map<grid::BusIndex, Constraint> hidden_rows_;
   std::vector<Caution> cautions_;
   std::vector<Risk> risks_;
   bool lists_all_outages_;

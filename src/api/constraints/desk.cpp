@@ -1,5 +1,8 @@
 #include "api/constraints/desk.hpp"
 
+#include <algorithm>
+#include <iterator>
+
 #include "node/replica.hpp"
 
 namespace tieline::api {
@@ -39,9 +42,10 @@ void Desk::review() {
       return;
     }
     self->review();
-    if (!self->service_.healthy() || self->is_passing_) {
+    if (!self->service_.healthy() || !self->waiting_.expired()) {
       return;
     }
+    self->sources_->try_again(self->known_book());
     const std::optional<ledger::Entry> latest = self->replica_.ledger().latest_published();
     const bool has_estimate = !self->sources_->new_estimates(self->known_book()).empty();
     const bool is_behind = has_estimate || (latest && latest->chain.bytes() != self->known_book().solution().digest());
@@ -57,45 +61,31 @@ void Desk::review() {
   });
 }
 
+void Desk::enqueue(Waiting more) {
+  if (const std::shared_ptr<Waiting> next = waiting_.lock()) {
+    std::ranges::move(more.readers, std::back_inserter(next->readers));
+    std::ranges::move(more.writers, std::back_inserter(next->writers));
+  } else {
+    start_pass(std::move(more));
+  }
+}
+
 void Desk::update(bool allow_stale, Answered<Edition> done) {
-  readers_.push_back({allow_stale, std::move(done)});
-  start_pass();
+  enqueue({.readers = {{allow_stale, std::move(done)}}});
 }
 
 void Desk::live(bool allow_stale, const Answered<LiveList>& done) {
-  auto show = [self = shared_from_this(), allow_stale, done](const Edition& edition) {
-    const AlarmBook& book = *edition.book;
-    if (!book.has_shown()) {
-      done(Refusal{Obstacle::not_found, "no solution has been published yet"});
-      return;
-    }
-    const auto answer_with = [edition, done](const AlarmSource& source, bool is_stale) {
-      return then<Shared<Constraints>>(done, [=](const Shared<Constraints>& constraints) {
-        done(LiveList{edition.book, edition.digest, source, constraints, is_stale});
-      });
-    };
-    self->sources_->constraints(book.shown(), [=](const Answer<Shared<Constraints>>& answer) {
-      // Estimates are in memory only. The alarms that one has raised stand without it.
-      const auto* refusal = std::get_if<Refusal>(&answer);
-      const bool is_gone = refusal != nullptr && refusal->obstacle == Obstacle::not_found;
-      if (const AlarmBook& known = *edition.book;
-          refusal != nullptr && known.shown().has_study() && known.has_solution() && (is_gone || allow_stale)) {
-        self->sources_->constraints(known.solution(),
-                                    answer_with(known.solution(), edition.possibly_stale || !is_gone));
-      } else {
-        answer_with(known.shown(), edition.possibly_stale)(answer);
-      }
-    });
-  };
-  update(allow_stale, then<Edition>(done, std::move(show)));
+  update(allow_stale, then<Edition>(done, [done](const Edition& edition) {
+           edition.book->has_shown() ? done(LiveList{edition.book, edition.digest, edition.possibly_stale})
+                                     : done(Refusal{Obstacle::not_found, "no solution has been published yet"});
+         }));
 }
 
 void Desk::acknowledge(AcknowledgementRequest request, Answered<Acknowledged> done) {
-  writers_.push_back({std::move(request), std::move(done)});
-  start_pass();
+  enqueue({.writers = {{std::move(request), std::move(done)}}});
 }
 
-void Desk::handover(WallTime since, const Answered<Handover>& done) {
+void Desk::handover(WallTime since, const Answered<Shared<Handover>>& done) {
   constexpr std::size_t most_notes = 500;
   auto gather = [self = shared_from_this(), since, done](const Edition& edition) {
     auto notes = ended_notes(self->store_, since, most_notes + 1);
@@ -104,11 +94,47 @@ void Desk::handover(WallTime since, const Answered<Handover>& done) {
       return;
     }
     auto work = [book = edition.book, notes = std::move(notes), since] {
-      return Handover{book, alarms_since(since, *book, notes)};
+      return std::make_shared<Handover>(book, since, notes);
     };
-    node::compute_answer(self->runtime_, Urgency::read, std::move(work), done);
+    node::compute_answer(self->runtime_, Urgency::read, std::move(work),
+                         then<std::shared_ptr<Handover>>(done, [self, done](const std::shared_ptr<Handover>& found) {
+                           self->read_acknowledgements(found, acknowledgements_from(found->first_place_us()), done);
+                         }));
   };
   update(false, then<Edition>(done, std::move(gather)));
+}
+
+void Desk::read_acknowledgements(std::shared_ptr<Handover> handover, const std::string& after,
+                                 const Answered<Shared<Handover>>& done) {
+  constexpr std::size_t page_notes = 64;
+  constexpr std::size_t most_text_bytes = std::size_t{256} << 20;
+  if (handover->text_bytes() > most_text_bytes) {
+    done(Refusal{Obstacle::too_large, "the notes of these alarms are too long for one answer; ask for a later time"});
+    return;
+  }
+  auto page = acknowledgements_after(store_, after, page_notes);
+  if (page.empty()) {
+    done(std::move(handover));
+    return;
+  }
+  auto go_on = [self = shared_from_this(), handover, last = page.back().first, done](bool /*is_added*/) {
+    self->read_acknowledgements(handover, last, done);
+  };
+  auto work = [handover, page = std::move(page)] {
+    handover->add(page);
+    return true;
+  };
+  node::compute_answer(runtime_, Urgency::read, std::move(work), then<bool>(done, std::move(go_on)));
+}
+
+// A model's elements get their IDs when the book first takes a source of it.
+void Desk::constraints(SnapshotId solution, std::optional<Stage> stage, const Answered<Shared<Constraints>>& done) {
+  const AlarmSource source = sources_->source_of(solution);
+  const auto read = [sources = sources_, source, stage, done](const auto& /*edition*/) {
+    sources->constraints(source, stage, done);
+  };
+  source.snapshot() > known_book().solution().snapshot() && !sources_->has_ids(source.model()) ? update(true, read)
+                                                                                               : read(nullptr);
 }
 
 }  // namespace tieline::api

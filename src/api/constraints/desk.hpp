@@ -5,14 +5,15 @@
 // The book is a note in the store, so it outlasts restarts and empty disks. Any replica brings it up to date: it reads
 // the newest book from a majority, takes in the solutions, estimates and acknowledgements that the book lacks, and
 // saves the next version. Two that do so at once nearly always save the same bytes. Otherwise one of the books
-// prevails, and the next pass takes in again what that one lacks. So an acknowledgement is first saved in its replica's
-// inbox, which nobody else writes.
+// prevails, and the next pass takes in again what that one lacks. So an acknowledgement is a note of its own, which
+// never changes.
 
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "api/constraints/handover.hpp"
 #include "api/constraints/notes.hpp"
 #include "api/constraints/sources.hpp"
 
@@ -23,20 +24,13 @@ inline constexpr Urgency alarm_urgency = Urgency::long_chain;
 
 struct LiveList {
   std::shared_ptr<const AlarmBook> book;
-  Digest revision;     ///< Of the book.
-  AlarmSource source;  ///< The one that the book shows, or its solution if no replica has that estimate any more.
-  std::shared_ptr<const Constraints> constraints;
+  Digest revision;  ///< Of the book.
   bool possibly_stale = false;
 };
 
 struct Acknowledged {
   std::vector<AcknowledgementResult> results;  ///< One for each ID.
   std::shared_ptr<const AlarmBook> book;
-};
-
-struct Handover {
-  std::shared_ptr<const AlarmBook> book;
-  std::vector<center::Alarm> alarms;  ///< The oldest first.
 };
 
 class Desk : public std::enable_shared_from_this<Desk> {
@@ -55,9 +49,10 @@ class Desk : public std::enable_shared_from_this<Desk> {
   /// Answers once a majority has saved it.
   void acknowledge(AcknowledgementRequest request, node::Answered<Acknowledged> done);
   /// The alarms that stand, and those that have ended since then.
-  void handover(WallTime since, const node::Answered<Handover>& done);
+  void handover(WallTime since, const node::Answered<Shared<Handover>>& done);
+  /// Of a published solution.
+  void constraints(SnapshotId solution, std::optional<Stage> stage, const node::Answered<Shared<Constraints>>& done);
 
-  [[nodiscard]] Sources& sources() const { return *sources_; }
   /// As of this replica's last pass.
   [[nodiscard]] const AlarmBook& known_book() const { return *known_.book; }
 
@@ -68,7 +63,6 @@ class Desk : public std::enable_shared_from_this<Desk> {
     Shared<center::Note> note = std::make_shared<const center::Note>();
     Shared<AlarmBook> book = std::make_shared<const AlarmBook>();
     Digest digest;
-    std::vector<std::uint64_t> inbox_versions;  ///< That it is known to have taken in.
     bool possibly_stale = false;
   };
 
@@ -77,16 +71,27 @@ class Desk : public std::enable_shared_from_this<Desk> {
     node::Answered<Edition> done;
   };
 
+  /// One pass admits it and saves its note, and the next finds that as any other, and answers.
   struct Writer {
     AcknowledgementRequest request;
     node::Answered<Acknowledged> done;
     std::vector<AcknowledgementResult> results;
+    std::string saved_key;
+  };
+
+  /// For the next pass. The running one owns them, since they may own the desk and a stop drops that pass.
+  struct Waiting {
+    std::vector<Reader> readers;
+    std::vector<Writer> writers;
   };
 
   void update(bool allow_stale, node::Answered<Edition> done);
-  void start_pass();
+  void enqueue(Waiting more);
+  void start_pass(Waiting waiting);
   /// Once a second.
   void review();
+  void read_acknowledgements(std::shared_ptr<Handover> handover, const std::string& after,
+                             const node::Answered<Shared<Handover>>& done);
 
   node::Replica& replica_;
   node::ClientService& service_;
@@ -94,11 +99,10 @@ class Desk : public std::enable_shared_from_this<Desk> {
   store::ReplicatedStore& store_;
   std::shared_ptr<Sources> sources_;
   Edition known_;
-  bool is_passing_ = false;
-  std::vector<Reader> readers_;  ///< For the next pass, like the next.
-  std::vector<Writer> writers_;
+  std::weak_ptr<Waiting> waiting_;  ///< While a pass runs.
+  std::int64_t last_place_us_ = 0;
   int seconds_behind_ = 0;
-  std::optional<Instant> unreadable_since_;  ///< Of a solution that holds up the later ones.
+  std::optional<Instant> unreadable_since_;  ///< Of a solution that holds up the list.
 };
 
 }  // namespace tieline::api

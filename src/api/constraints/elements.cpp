@@ -1,15 +1,18 @@
 #include "api/constraints/elements.hpp"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <charconv>
 
+#include "grid/model/counterparts.hpp"
 #include "grid/model/equipment.hpp"
 #include "grid/model/names.hpp"
 #include "grid/model/topology.hpp"
+#include "proto/constraints.pb.h"
 
 namespace tieline::api {
 namespace {
@@ -104,7 +107,7 @@ std::string end_of(const grid::Grid& model, grid::BusIndex node) {
 
 }  // namespace
 
-ElementIds::ElementIds(const grid::Grid& model) {
+ElementIds::ElementIds(const grid::Grid& model, const center::InheritedIds& inherited) {
   absl::flat_hash_map<std::uint64_t, int> namesakes;
   const auto id_of = [&](const std::string& text) {
     const std::uint64_t hash = hash_of(text);
@@ -126,6 +129,39 @@ ElementIds::ElementIds(const grid::Grid& model) {
       branches.push_back(id_of(fmt::format("ends {:x} {:x}", raw(one), raw(other))));
     }
   }
+  for (int at = 0; at < std::min(inherited.buses_size(), inherited.bus_ids_size()); ++at) {
+    buses.at(inherited.buses(at)) = ConstraintId{inherited.bus_ids(at)};
+  }
+  for (int at = 0; at < std::min(inherited.branches_size(), inherited.branch_ids_size()); ++at) {
+    branches.at(inherited.branches(at)) = ConstraintId{inherited.branch_ids(at)};
+  }
+}
+
+center::InheritedIds inherit_ids(const grid::Grid& earlier, const ElementIds& earlier_ids, const grid::Grid& model,
+                                 std::string_view salt) {
+  const ElementIds made(model, {});
+  grid::Counterparts counterparts(earlier, model);
+  center::InheritedIds inherited;
+  const auto inherit = [&](Table table, const std::vector<ConstraintId>& before, auto& positions, auto& ids) {
+    std::vector<std::optional<ConstraintId>> passed_on(grid::table_size(model, table));
+    for (std::int32_t position = 0; position < std::ssize(before); ++position) {
+      if (const std::optional<std::int32_t> heir = counterparts.find(table, position)) {
+        passed_on[*heir] = before[position];
+      }
+    }
+    const absl::flat_hash_set<ConstraintId> taken(before.begin(), before.end());
+    for (std::int32_t position = 0; position < std::ssize(passed_on); ++position) {
+      const ConstraintId own = made.at({table, position});
+      const ConstraintId fresh = taken.contains(own) ? ConstraintId{hash_of(id_text(own).append(salt))} : own;
+      if (const ConstraintId id = passed_on[position].value_or(fresh); id != own) {
+        positions.Add(position);
+        ids.Add(raw(id));
+      }
+    }
+  };
+  inherit(Table::bus, earlier_ids.buses, *inherited.mutable_buses(), *inherited.mutable_bus_ids());
+  inherit(Table::branch, earlier_ids.branches, *inherited.mutable_branches(), *inherited.mutable_branch_ids());
+  return inherited;
 }
 
 std::string id_text(ConstraintId id) {

@@ -10,14 +10,18 @@
 
 #include "grid/model/model.hpp"
 
+namespace tieline::center {
+class InheritedIds;
+}
+
 namespace tieline::api {
 
 enum class ConstraintId : std::uint64_t {};
 
 struct ElementIds {
-  /// Numbers shift with a model's rows, so an ID is made from an element's name. Without one, a bus has its number, a
-  /// tie its public ID, and a branch its ends and its place among those with the same.
-  explicit ElementIds(const grid::Grid& model);
+  /// An ID that is not inherited is made from its element's name. Without one, a bus has its number, a tie its public
+  /// ID, and a branch its ends and its place among those with the same.
+  ElementIds(const grid::Grid& model, const center::InheritedIds& inherited);
 
   [[nodiscard]] ConstraintId at(grid::TableRow row) const {
     return (row.table == grid::Table::bus ? buses : branches)[row.position];
@@ -26,6 +30,11 @@ struct ElementIds {
   std::vector<ConstraintId> buses;
   std::vector<ConstraintId> branches;  ///< With the ties.
 };
+
+/// Each element gets the ID of its counterpart in the `earlier` model, or else one that no element had there. `salt`
+/// names the model.
+center::InheritedIds inherit_ids(const grid::Grid& earlier, const ElementIds& earlier_ids, const grid::Grid& model,
+                                 std::string_view salt);
 
 std::string id_text(ConstraintId id);
 /// Nothing for text that `id_text` cannot have written.

@@ -1,47 +1,57 @@
 #pragma once
 
-// The notes in which a center keeps its alarms: the book, each replica's inbox of acknowledgements, and the alarms that
-// have ended. Whatever reads one throws std::runtime_error if it is malformed.
+// The notes in which a center keeps its alarms: the book, the acknowledgements, the alarms that have ended, and the IDs
+// of each model's elements. Only the book ever changes. Whatever reads one throws std::runtime_error if it is
+// malformed.
 
-#include <functional>
+#include <fmt/format.h>
+
+#include <stdexcept>
 #include <string>
 #include <vector>
 
-#include "api/constraints/book.hpp"
+#include "api/constraints/acknowledgements.hpp"
 
 namespace tieline::api {
 
-struct AcknowledgementRequest {
-  std::vector<ConstraintId> ids;
-  SnapshotId snapshot{};
-  std::string by;
-  std::string note;
-  std::function<bool()> may_act = [] { return true; };
-  std::optional<std::uint64_t> study;  ///< As in Seen.
-
-  [[nodiscard]] Seen seen() const { return {snapshot, study}; }
-};
-
-enum class AcknowledgementResult : std::uint8_t { saved, no_alarm, raised_since };
+template <typename Message>
+Message parsed(const center::Note& note) {
+  Message message;
+  if (!message.ParseFromString(note.value())) {
+    throw std::runtime_error(fmt::format("a stored {} is malformed", message.GetTypeName()));
+  }
+  return message;
+}
 
 inline constexpr std::string_view book_key = "constraints/book";
-AlarmBook book_in(const center::Note& note);
+inline constexpr std::uint32_t book_form = 1;
+/// Of two books, the one with the later solution prevails, and then the one that has taken more since.
+std::uint64_t next_version(std::uint64_t version, const AlarmBook& book, std::uint64_t steps);
 
-std::string inbox_key(ReplicaId replica);
-std::vector<store::KeyedNote> inboxes_in(const store::ReplicatedStore& store);
-/// False if the book had all that they hold.
-bool take_inboxes(AlarmBook& book, std::span<const store::KeyedNote> inboxes);
-/// The entries of `inbox` that a book of that version, or a rival of it, may still lack.
-center::AcknowledgementInbox still_in_doubt(const center::Note& inbox, std::uint64_t book_version);
-/// Gives a result for each ID.
-std::vector<AcknowledgementResult> add_entries(const AlarmBook& book, const AcknowledgementRequest& request,
-                                               WallTime now, center::AcknowledgementInbox& inbox);
+/// Keys sort as the places of the notes' last acknowledgements do.
+store::KeyedNote keyed(const center::AcknowledgementNote& note);
+/// No note with that place or a later one has a key before this.
+std::string acknowledgements_from(std::int64_t place_us);
+std::vector<store::KeyedNote> acknowledgements_after(const store::ReplicatedStore& store, const std::string& key,
+                                                     std::size_t limit);
+/// Those that the book is not done with. It reads none of the others.
+std::vector<store::KeyedNote> awaited_acknowledgements(const store::ReplicatedStore& store, const AlarmBook& book);
+void set_taken(AlarmBook& book, const std::string& key);
+/// So that no book looks through all notes for ever.
+void pass_old_notes(AlarmBook& book);
+/// Whether the book has that note, or every book that follows it soon will still look for it.
+bool will_find(const AlarmBook& book, const std::string& key);
 
 /// Of the book's first `count` ended alarms.
 store::KeyedNote ended_note(const AlarmBook& book, int count);
 /// Up to `limit` of those that have an alarm which ended since then.
 std::vector<store::KeyedNote> ended_notes(const store::ReplicatedStore& store, WallTime since, std::size_t limit);
-/// Those that stand or have ended since then, the oldest first.
-std::vector<center::Alarm> alarms_since(WallTime since, const AlarmBook& book, std::span<const store::KeyedNote> ended);
+
+std::string ids_key(const std::string& model);
+/// The first that is made prevails.
+store::KeyedNote ids_note(const std::string& model, const center::InheritedIds& ids, WallTime now);
+
+/// Those of 0.9.0.
+std::vector<store::KeyedNote> inboxes_in(const store::ReplicatedStore& store);
 
 }  // namespace tieline::api

@@ -1,5 +1,6 @@
 #include "api/constraints/render.hpp"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 #include <prometheus/counter.h>
 #include <prometheus/gauge.h>
@@ -7,20 +8,34 @@
 #include <prometheus/text_serializer.h>
 
 #include <algorithm>
+#include <deque>
 #include <ranges>
 
+#include "api/constraints/listing.hpp"
 #include "api/names.hpp"
-#include "grid/model/names.hpp"
 #include "node/service/study_service.hpp"
 
 namespace tieline::api {
 namespace {
 
 using center::Alarm;
+using center::AlarmCaution;
+using center::ConstraintList;
+using Row = ConstraintList::Row;
 
-/// By Alarm::Doubt.
-constexpr std::array<std::string_view, Alarm::Doubt_ARRAYSIZE> doubt_names = {
-    "", "no_solution", "not_solved_here", "darkens_buses", "outage_removed", "limit_removed", "element_removed"};
+/// Empty if it is violated, or has been shown not to be.
+std::string_view doubt_name(const Alarm& alarm) {
+  constexpr std::array<std::string_view, Alarm::Doubt_ARRAYSIZE> names = {"",
+                                                                          "no_solution",
+                                                                          "not_solved_here",
+                                                                          "darkens_buses",
+                                                                          "outage_removed",
+                                                                          "limit_removed",
+                                                                          "element_removed",
+                                                                          "in_base_case",
+                                                                          "switched_out"};
+  return names.at(is_held(alarm) && !holds_an_alarm(alarm.doubt()) ? Alarm::DARKENS_BUSES : alarm.doubt());
+}
 
 std::optional<std::string_view> unless_empty(std::string_view text) {
   return text.empty() ? std::nullopt : std::optional(text);
@@ -79,68 +94,67 @@ std::array<std::size_t, latch_names.size()> count_latches(const AlarmBook& book)
   return counts;
 }
 
+/// Those of a newer source that has no rows come first.
+std::vector<AlarmCaution> live_cautions(const AlarmBook& book) {
+  std::vector<AlarmCaution> all(book.unassessed().cautions().begin(), book.unassessed().cautions().end());
+  all.insert(all.end(), book.shown().cautions().begin(), book.shown().cautions().end());
+  return all;
+}
+
+void write_caution(JsonWriter& json, const AlarmCaution& caution) {
+  json.field("kind", caution.kind())
+      .field("level", caution.level())
+      .field("count", caution.count())
+      .field("message", caution.message());
+}
+
+std::array<std::uint32_t, level_names.size()> count_levels(const AlarmSource& source) {
+  return {source.violated_now(), source.violated_after_outage(), source.warnings()};
+}
+
 class ListWriter {
  public:
-  ListWriter(const Constraints& constraints, const Membership& membership)
-      : constraints_(constraints), membership_(membership) {}
+  explicit ListWriter(const Membership& membership) : membership_(membership) {}
 
-  void write_head() {
-    json.field("center", membership_.name_of(constraints_.center()))
-        .field("warning_percent", constraints_.warning_percent())
-        .field("warns_after_outages", constraints_.warns_after_outages());
-    write_cautions(json, constraints_.cautions());
-    json.objects("risks", constraints_.risks(), [&](const Risk& risk) {
-      json.field("kind", risk.kind)
-          .field("level", "caution")
-          .field("count", risk.count)
-          .field("message", risk.message)
-          .field("contingency", key_name(raw(risk.worst)));
+  void write_head(CenterId center, const AlarmSource& source, const auto& cautions, const ConstraintList& list) {
+    json.field("center", membership_.name_of(center))
+        .field("warning_percent", list.warning_percent())
+        .field("warns_after_outages", list.warns_after_outages());
+    json.objects("cautions", cautions, [&](const AlarmCaution& caution) { write_caution(json, caution); });
+    json.objects("risks", list.risks(), [&](const AlarmCaution& risk) {
+      write_caution(json, risk);
+      json.field("contingency", key_name(risk.outage()));
     });
     json.key("levels").object([&] {
-      for (const Level level : {Level::now, Level::after_outage, Level::warning}) {
-        json.field(level_names[raw(level)], std::ranges::count(constraints_.rows(), level, &Constraint::level));
+      for (std::size_t level = 0; const std::uint32_t count : count_levels(source)) {
+        json.field(level_names[level++], count);
       }
     });
   }
 
-  void write_row(const Constraint& row) {
-    const auto [table, position] = row.row;
-    const double kv = kv_of(model_, row.row);
-    json.field("id", id_text(row.id))
+  void write_row(const Row& row) {
+    json.field("id", id_text(ConstraintId{row.id()}))
         .field("kind", row.is_flow() ? "flow" : "voltage")
-        .field("element", grid::number_at(model_, table, position))
-        .field("name", unless_empty(grid::name_at(model_, table, position)))
-        .field("label", unless_empty(grid::label_at(model_, table, position)))
-        .field("title", title_of(model_, row.row))
-        .field("place", place_of(model_, row.row))
-        .field("kv", kv > 0 ? kv : NAN);
+        .field("element", row.has_element() ? std::optional(row.element()) : std::nullopt)
+        .field("name", unless_empty(row.name()))
+        .field("label", unless_empty(row.label()))
+        .field("title", row.title())
+        .field("place", row.place())
+        .field("kv", row.kv() > 0 ? row.kv() : NAN);
     write_states(row);
   }
 
-  /// Of an alarm whose element the model no longer has.
-  void write_removed(const Constraint& row, const Alarm& alarm) {
-    json.field("id", id_text(row.id))
-        .field("kind", alarm.is_flow() ? "flow" : "voltage")
-        .field("element", std::nullopt)
-        .field("name", std::nullopt)
-        .field("label", std::nullopt)
-        .field("title", alarm.title())
-        .field("place", "")
-        .field("kv", alarm.kv() > 0 ? alarm.kv() : NAN);
-    write_states(row);
-  }
-
-  void write_alarm(const Constraint& row, const Alarm* alarm) {
-    const bool is_acknowledged = alarm != nullptr && alarm->has_acknowledged();
-    const center::Acknowledgement& last =
-        is_acknowledged ? *alarm->acknowledgements().rbegin() : center::Acknowledgement::default_instance();
+  void write_alarm(const Row& row, const AlarmBook& book) {
+    const Alarm* alarm = find_alarm(book, ConstraintId{row.id()});
+    const center::Acknowledgement& given =
+        acknowledgement_of(book, alarm != nullptr ? *alarm : Alarm::default_instance());
     json.field("alarm", alarm != nullptr ? std::optional(latch_names[raw(latch_of(*alarm))]) : std::nullopt)
-        .field("note", unless_empty(last.note()))
-        .field("acknowledged_by", unless_empty(last.by()));
+        .field("note", unless_empty(given.note()))
+        .field("acknowledged_by", unless_empty(given.by()));
     if (alarm != nullptr) {
       // An estimate lacks the absent centers' outages, and shows nothing to be gone.
-      const bool awaits_solution = alarm->is_violated() && !row.is_violated();
-      write_course(json, *alarm, awaits_solution ? "not_solved_since" : doubt_names.at(alarm->doubt()), membership_);
+      const bool awaits_solution = alarm->is_violated() && row.level() == raw(Level::warning);
+      write_course(json, *alarm, awaits_solution ? "not_solved_since" : doubt_name(*alarm), membership_);
     } else {
       json.field("since", std::nullopt);
     }
@@ -149,89 +163,101 @@ class ListWriter {
   JsonWriter json;
 
  private:
-  void write_states(const Constraint& row) {
-    const Stress worst = row.worst ? row.worst->stress : Stress();
-    const auto of_worst = [&](const auto& read) { return row.worst ? std::optional(read(*row.worst)) : std::nullopt; };
-    const std::string outage_title = row.worst ? constraints_.outage_title(row.worst->outage) : "";
-    const bool is_low = (row.worst ? worst : row.base).side == center::VIOLATION_KIND_LOW_VOLTAGE;
-    const auto key = of_worst([](const auto& each) { return key_name(raw(each.outage)); });
-    json.field("level", level_names[raw(row.level)])
-        .field("unit", row.leading().unit)
-        .field("base_value", row.base.value)
-        .field("base_limit", !row.is_flow() && row.level == Level::after_outage ? worst.limit : row.base.limit)
-        .field("base_unit", row.base.unit)
-        .field("worst_value", worst.value)
-        .field("worst_limit", worst.limit)
-        .field("worst_unit", unless_empty(worst.unit))
+  void write_states(const Row& row) {
+    const ConstraintList::Worst& worst = row.worst();
+    const auto of_worst = [&](auto value) { return row.has_worst() ? std::optional(std::move(value)) : std::nullopt; };
+    const auto key = of_worst(key_name(worst.outage()));
+    const bool has_outages_limit = !row.is_flow() && row.level() == raw(Level::after_outage);
+    json.field("level", level_names.at(row.level()))
+        .field("unit", (row.leads_by_worst() ? worst.stress() : row.base()).unit())
+        .field("base_value", row.base().value())
+        .field("base_limit", (has_outages_limit ? worst.stress() : row.base()).limit())
+        .field("base_unit", row.base().unit())
+        .field("worst_value", of_worst(worst.stress().value()))
+        .field("worst_limit", of_worst(worst.stress().limit()))
+        .field("worst_unit", unless_empty(worst.stress().unit()))
         .field("contingency", key)
-        .field("center",
-               of_worst([&](const auto& each) { return membership_.name_of(constraints_.owner_of(each.outage)); }))
-        .field("contingency_title", unless_empty(outage_title))
-        .field("stage", of_worst([](const auto& each) {
-                 return std::string_view(each.stage == Stage::settled ? "settled" : "instant");
-               }))
-        .field("outages", constraints_.lists_all_outages() || row.outages.empty() ? std::optional(row.outages.size())
-                                                                                  : std::nullopt)
-        .field("pocket", row.is_flow()
-                             ? std::nullopt
-                             : std::optional(fmt::format("{}-{}", key.value_or("base"), is_low ? "low" : "high")));
+        .field("center", row.has_worst() ? std::optional(membership_.name_of(CenterId{worst.center()})) : std::nullopt)
+        .field("contingency_title", unless_empty(worst.outage_title()))
+        .field("stage", of_worst(std::string_view(worst.is_settled() ? "settled" : "instant")))
+        .field("outages", row.has_outages() ? std::optional(row.outages()) : std::nullopt)
+        .field("pocket", row.is_flow() ? std::nullopt
+                                       : std::optional(fmt::format("{}-{}", key.value_or("base"),
+                                                                   row.is_low() ? "low" : "high")));
   }
 
-  const Constraints& constraints_;
   const Membership& membership_;
-  const grid::Grid& model_ = constraints_.model();
 };
 
-/// The source's, and one for each further alarm.
-std::vector<Constraint> live_rows(const LiveList& list) {
-  std::vector<Constraint> rows = list.constraints->rows();
-  const auto listed = static_cast<std::ptrdiff_t>(rows.size());
-  for (const Alarm& alarm : list.book->alarms()) {
-    if (const ConstraintId id{alarm.id()}; !list.constraints->has_row(id)) {
-      const Constraint removed{.id = id,
-                               .row = {alarm.is_flow() ? grid::Table::branch : grid::Table::bus, grid::no_row},
-                               .base = {.unit = alarm.is_flow() ? "MVA" : "pu"}};
-      rows.push_back(list.constraints->find(id).value_or(removed));
+/// For an alarm of whose element the shown source says nothing.
+Row row_of(const Alarm& alarm) {
+  Row row;
+  row.set_id(alarm.id());
+  row.set_is_flow(alarm.is_flow());
+  row.set_title(alarm.title());
+  row.set_kv(alarm.kv());
+  row.set_level(raw(Level::warning));
+  row.set_outages(0);
+  row.mutable_base()->set_value(NAN);
+  row.mutable_base()->set_limit(NAN);
+  row.mutable_base()->set_unit(alarm.is_flow() ? "MVA" : "pu");
+  return row;
+}
+
+/// The source's, and one for each further alarm. Those that the book lacks are kept in `made`.
+std::vector<const Row*> live_rows(const AlarmBook& book, std::deque<Row>& made) {
+  std::vector<const Row*> rows;
+  absl::flat_hash_set<std::uint64_t> listed;
+  for (const Row& row : book.list().rows()) {
+    if (!row.is_for_its_alarm() || find_alarm(book, ConstraintId{row.id()}) != nullptr) {
+      rows.push_back(&row);
+      listed.insert(row.id());
     }
   }
-  std::sort(rows.begin() + listed, rows.end(), comes_before);
-  std::ranges::inplace_merge(rows, rows.begin() + listed, comes_before);
+  for (const Alarm& alarm : book.alarms()) {
+    if (!listed.contains(alarm.id())) {
+      rows.push_back(&made.emplace_back(row_of(alarm)));
+    }
+  }
   return rows;
 }
 
-auto first_of(const std::vector<Constraint>& rows, std::uint64_t limit) {
-  return std::span(rows).first(std::min<std::uint64_t>(limit, rows.size()));
+auto first_of(const auto& rows, std::uint64_t limit) {
+  return rows | std::views::take(static_cast<std::ptrdiff_t>(std::min<std::uint64_t>(limit, rows.size())));
 }
 
 }  // namespace
 
 std::string render_constraints(const Constraints& constraints, std::uint64_t limit, const Membership& membership) {
-  ListWriter writer(constraints, membership);
+  AlarmSource source;
+  summarise(source, constraints);
+  const ConstraintList list = list_of(constraints, {});
+  ListWriter writer(membership);
   writer.json.field("snapshot", constraints.solution()->record.snapshot());
-  writer.write_head();
-  writer.json.objects("constraints", first_of(constraints.rows(), limit),
-                      [&](const Constraint& row) { writer.write_row(row); });
+  writer.write_head(constraints.center(), source, source.cautions(), list);
+  writer.json.objects("constraints", first_of(list.rows(), limit), [&](const Row& row) { writer.write_row(row); });
   return writer.json.take() + '}';
 }
 
-std::string render_live_list(const LiveList& list, std::uint64_t limit, const Membership& membership) {
+std::string render_live_list(const LiveList& list, std::uint64_t limit, CenterId center, const Membership& membership) {
   constexpr std::size_t revision_digits = 16;
-  ListWriter writer(*list.constraints, membership);
+  const AlarmBook& book = *list.book;
+  ListWriter writer(membership);
   JsonWriter& json = writer.json;
-  write_source(json, list.source, membership);
-  json.field("revision", list.revision.hex().substr(0, revision_digits));
-  writer.write_head();
+  write_source(json, book.shown(), membership);
+  json.field("turn", book.turn()).field("revision", list.revision.hex().substr(0, revision_digits));
+  writer.write_head(center, book.shown(), live_cautions(book), book.list());
   json.key("alarms").object([&] {
-    for (std::size_t latch = 0; const std::size_t count : count_latches(*list.book)) {
+    for (std::size_t latch = 0; const std::size_t count : count_latches(book)) {
       json.field(latch_names[latch++], count);
     }
-    json.field("raised", list.book->raised());
+    json.field("raised", book.raised());
   });
-  const std::vector<Constraint> rows = limit == 0 ? std::vector<Constraint>() : live_rows(list);
-  json.objects("constraints", first_of(rows, limit), [&](const Constraint& row) {
-    const Alarm* alarm = find_alarm(*list.book, row.id);
-    row.row.position == grid::no_row ? writer.write_removed(row, *alarm) : writer.write_row(row);
-    writer.write_alarm(row, alarm);
+  std::deque<Row> made;
+  const std::vector<const Row*> rows = limit == 0 ? std::vector<const Row*>() : live_rows(book, made);
+  json.objects("constraints", first_of(rows, limit), [&](const Row* row) {
+    writer.write_row(*row);
+    writer.write_alarm(*row, book);
   });
   return json.take() + '}';
 }
@@ -240,7 +266,7 @@ std::string render_acknowledged(const AcknowledgementRequest& request, const Ack
   constexpr std::array<std::string_view, 3> result_names = {"acknowledged", "without_alarm", "raised_since"};
   JsonWriter json;
   json.object([&] {
-    json.field("snapshot", raw(request.snapshot));
+    json.field("snapshot", raw(request.seen.snapshot));
     for (std::size_t result = 0; result < result_names.size(); ++result) {
       json.key(result_names[result]).array(std::views::iota(std::size_t{0}, request.ids.size()), [&](std::size_t at) {
         if (raw(answer.results[at]) == result) {
@@ -253,12 +279,13 @@ std::string render_acknowledged(const AcknowledgementRequest& request, const Ack
 }
 
 std::string render_handover(const Handover& handover, WallTime since, CenterId center, const Membership& membership) {
-  const AlarmSource& shown = handover.book->shown();
+  const AlarmSource& shown = handover.book().shown();
   JsonWriter json;
   json.object([&] {
     json.field("center", membership.name_of(center)).field("since", format_time(since));
     write_source(json, shown, membership);
-    json.objects("alarms", handover.alarms, [&](const Alarm& alarm) {
+    json.objects("alarms", handover.entries(), [&](const Handover::Entry* entry) {
+      const Alarm& alarm = entry->alarm;
       const std::int64_t until_us = alarm.returned_at_us() != 0 ? alarm.returned_at_us() : shown.measured_at_us();
       const std::chrono::duration<double> duration = time_at(until_us) - time_at(alarm.since_us());
       json.field("id", id_text(ConstraintId{alarm.id()}))
@@ -269,12 +296,12 @@ std::string render_handover(const Handover& handover, WallTime since, CenterId c
           .field("alarm", alarm.ended_at_us() != 0 ? "ended" : latch_names[raw(latch_of(alarm))])
           .field("duration_s", std::max(0.0, duration.count()))
           .field("ended_at", time_text(alarm.ended_at_us()));
-      write_course(json, alarm, doubt_names.at(alarm.doubt()), membership);
-      json.objects("acknowledgements", alarm.acknowledgements(), [&](const center::Acknowledgement& each) {
-        json.field("time", time_text(each.at_us()))
-            .field("by", each.by())
-            .field("snapshot", each.snapshot())
-            .field("note", unless_empty(each.note()));
+      write_course(json, alarm, doubt_name(alarm), membership);
+      json.objects("acknowledgements", entry->acknowledgements, [&](const center::Acknowledgement* each) {
+        json.field("time", time_text(each->at_us()))
+            .field("by", each->by())
+            .field("snapshot", each->snapshot())
+            .field("note", unless_empty(each->note()));
       });
     });
   });
@@ -285,48 +312,62 @@ std::string render_estimate_event(const AlarmSource& estimate, CenterId center, 
   JsonWriter json;
   json.object([&] {
     write_source(json, estimate, membership);
+    const auto if_known = [&](std::uint32_t count) {
+      return estimate.lack() == AlarmSource::NOTHING ? std::optional(count) : std::nullopt;
+    };
     json.field("center", membership.name_of(center))
-        .field("now", estimate.violated_now())
-        .field("after_outage", estimate.violated_after_outage())
+        .field("now", if_known(estimate.violated_now()))
+        .field("after_outage", if_known(estimate.violated_after_outage()))
         .field("raised", estimate.raised());
+    json.objects("cautions", estimate.cautions(), [&](const AlarmCaution& caution) { write_caution(json, caution); });
   });
   return fmt::format("event: estimate\ndata: {}\n\n", json.take());
 }
 
 std::string render_constraint_metrics(const LiveList& list, const Membership& membership) {
+  const AlarmBook& book = *list.book;
+  const AlarmSource& shown = book.shown();
   prometheus::Registry registry;
   const auto gauges = [&](const std::string& name, const std::string& help) -> auto& {
     return prometheus::BuildGauge().Name("tieline_" + name).Help(help).Register(registry);
   };
-  const std::pair<std::string, std::string> source("source", source_name(list.source));
+  const std::pair<std::string, std::string> source("source", source_name(shown));
   gauges("constraints_snapshot", "The solution or estimate that the live list is of.")
       .Add({source})
-      .Set(static_cast<double>(list.source.snapshot()));
+      .Set(static_cast<double>(shown.snapshot()));
   gauges("constraints_measured_timestamp_seconds", "When this center measured that, since the epoch.")
       .Add({source})
-      .Set(std::chrono::duration<double>(time_at(list.source.measured_at_us()).time_since_epoch()).count());
-  gauges("constraints_absent_centers", "How many the estimate does without, or 0.")
-      .Add({})
-      .Set(list.source.absent_size());
+      .Set(std::chrono::duration<double>(time_at(shown.measured_at_us()).time_since_epoch()).count());
+  gauges("constraints_absent_centers", "How many the estimate does without, or 0.").Add({}).Set(shown.absent_size());
   auto& absent = gauges("constraints_absent", "1 for each center that the estimate does without.");
-  for (const std::uint32_t center : list.source.absent()) {
+  for (const std::uint32_t center : shown.absent()) {
     absent.Add({{"absent", membership.name_of(CenterId{center})}}).Set(1);
   }
   auto& levels = gauges("constraints", "This center's elements that are near or past a limit.");
-  const std::vector<Constraint>& rows = list.constraints->rows();
-  for (const Level level : {Level::now, Level::after_outage, Level::warning}) {
-    levels.Add({source, {"level", std::string(level_names[raw(level)])}})
-        .Set(static_cast<double>(std::ranges::count(rows, level, &Constraint::level)));
+  for (std::size_t level = 0; const std::uint32_t count : count_levels(shown)) {
+    levels.Add({source, {"level", std::string(level_names[level++])}}).Set(count);
+  }
+  auto& cautions = gauges("constraints_cautions", "The count of each caution that the live list has.");
+  for (const AlarmSource* each : {&book.unassessed(), &shown}) {
+    for (const AlarmCaution& caution : each->cautions()) {
+      cautions.Add({{"source", std::string(source_name(*each))}, {"kind", caution.kind()}, {"level", caution.level()}})
+          .Set(static_cast<double>(caution.count()));
+    }
   }
   auto& loadings = gauges("constraints_worst_loading_ratio", "Of the branches in the live list, or 0.");
   prometheus::Gauge& base = loadings.Add({source, {"case", "base_case"}});
   prometheus::Gauge& after = loadings.Add({source, {"case", "after_outages"}});
-  for (const Constraint& row : rows | std::views::filter(&Constraint::is_flow)) {
-    base.Set(std::max(base.Value(), 1 + row.base.share_past()));
-    after.Set(std::max(after.Value(), row.worst ? 1 + row.worst->stress.share_past() : 0));
+  const auto raise = [](prometheus::Gauge& gauge, const ConstraintList::Stress& stress) {
+    gauge.Set(stress.limit() > 0 ? std::fmax(gauge.Value(), stress.value() / stress.limit()) : gauge.Value());
+  };
+  for (const Row& row : book.list().rows()) {
+    if (row.is_flow() && !row.is_for_its_alarm()) {
+      raise(base, row.base());
+      raise(after, row.worst().stress());
+    }
   }
   auto& alarms = gauges("constraint_alarms", "Those that have not ended.");
-  for (std::size_t latch = 0; const std::size_t count : count_latches(*list.book)) {
+  for (std::size_t latch = 0; const std::size_t count : count_latches(book)) {
     alarms.Add({{"alarm", std::string(latch_names[latch++])}}).Set(static_cast<double>(count));
   }
   prometheus::BuildCounter()
@@ -334,7 +375,7 @@ std::string render_constraint_metrics(const LiveList& list, const Membership& me
       .Help("By solutions and estimates. It is the same at every replica, and a restart does not reset it.")
       .Register(registry)
       .Add({})
-      .Increment(static_cast<double>(list.book->raised()));
+      .Increment(static_cast<double>(book.raised()));
   return prometheus::TextSerializer().Serialize(registry.Collect());
 }
 

@@ -25,11 +25,13 @@ bool read_member(const std::string& name, const Json& value, AcknowledgementRequ
   const bool is_text_or_null = value.is_string() || value.is_null();
   if (name == "snapshot") {
     // JavaScript's numbers cannot hold every ID.
-    asked.snapshot = parse_snapshot_id(value.is_string() ? value.get<std::string>() : value.dump());
+    asked.seen.snapshot = parse_snapshot_id(value.is_string() ? value.get<std::string>() : value.dump());
   } else if (name == "note" && is_text_or_null) {
     asked.note = value.is_null() ? "" : value.get<std::string>();
   } else if (name == "study" && is_text_or_null) {
-    asked.study = value.is_null() ? 0 : raw(parse_study_id(value.get<std::string>()));
+    asked.seen.study = value.is_null() ? 0 : raw(parse_study_id(value.get<std::string>()));
+  } else if (name == "turn" && (value.is_number_unsigned() || value.is_null())) {
+    asked.seen.turn = value.is_null() ? std::nullopt : std::optional(value.get<std::uint64_t>());
   } else if (name == "constraints" && value.is_array()) {
     for (const Json& id : value) {
       asked.ids.push_back(id_in(id.is_string() ? id.get<std::string>() : ""));

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "api/constraints/notes.hpp"
+#include "api/constraints/acknowledgements.hpp"
 #include "api/http.hpp"
 
 namespace tieline::api {

@@ -2,8 +2,12 @@
 
 #include <algorithm>
 
+#include "api/constraints/listing.hpp"
+#include "api/constraints/notes.hpp"
+#include "api/studies/render.hpp"
 #include "node/replica.hpp"
 #include "node/service/study_service.hpp"
+#include "proto/stored.pb.h"
 
 namespace tieline::api {
 namespace {
@@ -22,9 +26,16 @@ constexpr Duration constraints_kept_for = 100s;
 constexpr Duration first_span = 10min;
 constexpr std::size_t longest_backlog = 2880;
 
-std::int64_t measured_at_us(const google::protobuf::RepeatedPtrField<peer::SealedArea>& areas, CenterId center) {
-  const auto own = std::ranges::find(areas, raw(center), &peer::SealedArea::center);
-  return own == areas.end() ? 0 : own->measured_at_us();
+void set_inputs(AlarmSource& source, const google::protobuf::RepeatedPtrField<peer::SealedArea>& areas,
+                CenterId center) {
+  if (const auto own = std::ranges::find(areas, raw(center), &peer::SealedArea::center); own != areas.end()) {
+    source.set_measured_at_us(own->measured_at_us());
+    source.set_model(own->model());
+  }
+}
+
+Digest digest_in(const std::string& bytes) {
+  return Digest::from_bytes(bytes).value_or(Digest());
 }
 
 }  // namespace
@@ -69,14 +80,14 @@ bool Sources::Search::keep_if_new(const node::ListedSolution& listed) {
 
 std::deque<AlarmSource> Sources::with_estimates(const Search& search) const {
   std::deque<AlarmSource> all;
+  if (const AlarmSource& unread = search.book->unassessed();
+      unread.lack() == AlarmSource::UNREADABLE && readable_turn_ == unread.turn()) {
+    all.push_back(unread);
+  }
   const std::vector<AlarmSource> estimates = new_estimates(*search.book);
   auto next = estimates.begin();
   for (const node::ListedSolution& listed : search.found) {
-    AlarmSource source;
-    source.set_snapshot(raw(listed.snapshot));
-    source.set_digest(listed.digest.bytes());
-    source.set_measured_at_us(measured_at_us(replica_.ledger().outcome(listed.snapshot)->record.published().areas(),
-                                             replica_.setup().self.center));
+    AlarmSource source = source_of(listed.snapshot);
     for (; next != estimates.end() && is_older(*next, source); ++next) {
       all.push_back(*next);
     }
@@ -103,15 +114,21 @@ bool Sources::stands_in_for_a_solution(const AlarmSource& estimate) const {
 std::vector<AlarmSource> Sources::new_estimates(const AlarmBook& book) const {
   std::vector<AlarmSource> found;
   for (const study::Study& study : replica_.studies().newest_first()) {
-    if (!study.order->automatic() || !study.is_done()) {
+    if (!study.order->automatic() || !study.outcome) {
       continue;
     }
     AlarmSource source;
     source.set_snapshot(study.order->snapshot());
-    source.set_measured_at_us(measured_at_us(study.outcome->inputs().areas(), replica_.setup().self.center));
+    source.set_measured_at_us(study.order->asked_at_us());
+    set_inputs(source, study.outcome->inputs().areas(), replica_.setup().self.center);
     source.set_study(raw(study.id()));
     *source.mutable_absent() = study.order->absent();
-    if (!has_taken(book, source) && stands_in_for_a_solution(source)) {
+    const bool is_of_use = study.is_done() || source.snapshot() > book.solution().snapshot();
+    if (is_of_use && is_older(book.forgotten(), source) && !has_taken(book, source) &&
+        stands_in_for_a_solution(source)) {
+      if (study.has_failed()) {
+        set_lack(source, AlarmSource::FAILED, describe_lack(study, replica_.setup().membership));
+      }
       found.push_back(std::move(source));
     }
   }
@@ -121,57 +138,115 @@ std::vector<AlarmSource> Sources::new_estimates(const AlarmBook& book) const {
   return found;
 }
 
-void Sources::constraints(const Shared<node::Solution>& solution, std::optional<Stage> stage,
+void Sources::try_again(const AlarmBook& book) {
+  const AlarmSource& unread = book.unassessed();
+  if (unread.lack() == AlarmSource::UNREADABLE && !std::exchange(is_trying_again_, true)) {
+    constraints(unread, {}, [self = shared_from_this(), turn = unread.turn()](const auto& answer) {
+      self->readable_turn_ = std::holds_alternative<Refusal>(answer) ? std::nullopt : std::optional(turn);
+      self->is_trying_again_ = false;
+    });
+  }
+}
+
+AlarmSource Sources::source_of(SnapshotId solution) const {
+  AlarmSource source;
+  source.set_snapshot(raw(solution));
+  if (const std::optional<ledger::Entry> entry = replica_.ledger().outcome(solution)) {
+    source.set_digest(entry->chain.bytes());
+    source.set_slot(entry->slot);
+    set_inputs(source, entry->record.published().areas(), replica_.setup().self.center);
+  }
+  return source;
+}
+
+void Sources::date(AlarmSource failed, std::function<void(AlarmSource)> done) {
+  const std::optional<Digest> digest = replica_.store().submission_of(SnapshotId{failed.snapshot()});
+  if (!digest) {
+    done(std::move(failed));
+    return;
+  }
+  replica_.store().fetch(*digest, [failed = std::move(failed), done = std::move(done)](const auto& fetched) {
+    AlarmSource dated = failed;
+    if (center::Submission submission; fetched.blob && submission.ParseFromString(*fetched.blob->content)) {
+      dated.set_measured_at_us(submission.measured_at_us());
+    }
+    done(std::move(dated));
+  });
+}
+
+bool Sources::has_ids(const std::string& model) const {
+  return replica_.store().note(ids_key(model)).version() > 0;
+}
+
+void Sources::inherit_ids(const std::string& model, const std::string& earlier,
+                          const Answered<center::InheritedIds>& done) {
+  using Solver = Shared<solver::AreaSolver>;
+  if (earlier.empty() || earlier == model) {
+    done(center::InheritedIds());
+    return;
+  }
+  const auto inherit = [self = shared_from_this(), model, earlier, done](const Solver& before, const Solver& now) {
+    auto work = [=, note = self->replica_.store().note(ids_key(earlier))] {
+      const grid::Grid& grid = before->model().grid;
+      return api::inherit_ids(grid, ElementIds(grid, parsed<center::InheritedIds>(note)), now->model().grid, model);
+    };
+    now ? node::compute_answer(self->runtime_, Urgency::read, std::move(work), done)
+        : done(Refusal{Obstacle::unavailable, "no replica in reach has its model now"});
+  };
+  round::ModelCache& models = replica_.model_cache();
+  models.load_to_read(digest_in(earlier), [&models, model, inherit, done](const Solver& before) {
+    before ? models.load_to_read(digest_in(model), std::bind_front(inherit, before)) : done(center::InheritedIds());
+  });
+}
+
+void Sources::constraints(const AlarmSource& source, std::optional<Stage> stage,
                           const Answered<Shared<Constraints>>& done) {
+  const SnapshotId snapshot{source.snapshot()};
+  const center::Note ids = replica_.store().note(ids_key(source.model()));
   const auto load = [&](const Answered<Shared<Constraints>>& loaded) {
-    auto build = [self = shared_from_this(), solution, stage, loaded](const node::AreaRead& area) {
-      auto work = [=, &membership = self->replica_.setup().membership] {
-        return std::make_shared<const Constraints>(solution, area, stage, membership);
+    const auto build = then<Constraints::Inputs>(loaded, [=, self = shared_from_this()](Constraints::Inputs inputs) {
+      inputs.stage = stage;
+      auto work = [ids, inputs = std::move(inputs), &membership = self->replica_.setup().membership] {
+        return std::make_shared<const Constraints>(inputs, parsed<center::InheritedIds>(ids), membership);
       };
       node::compute_answer(self->runtime_, Urgency::read, std::move(work), loaded);
-    };
-    service_.area(solution, std::nullopt, then<node::AreaRead>(loaded, std::move(build)));
+    });
+    source.has_study() ? read_estimate(source.study(), build) : read_solution(snapshot, build);
   };
-  service_.has_expired(SnapshotId{solution->record.snapshot()})
-      ? load(done)
-      : constraints_.get({solution->digest, stage}, load, done);
+  const Digest name =
+      source.has_study() ? Digest::of(node::study_name(study::StudyId{source.study()})) : digest_in(source.digest());
+  !source.has_study() && service_.has_expired(snapshot) ? load(done)
+                                                        : constraints_.get({name, stage, ids.version()}, load, done);
 }
 
-void Sources::constraints(const AlarmSource& source, const Answered<Shared<Constraints>>& done) {
-  if (source.has_study()) {
-    constraints_.get(
-        {Digest::of(node::study_name(study::StudyId{source.study()})), std::nullopt},
-        [&](const auto& loaded) { load_estimate(source, loaded); }, done);
-    return;
-  }
-  const std::pair key(Digest::from_bytes(source.digest()).value_or(Digest()), std::optional<Stage>());
-  if (constraints_.has(key)) {
-    constraints_.get(key, {}, done);
-    return;
-  }
-  service_.solution(SnapshotId{source.snapshot()}, true,
-                    then<node::SolutionRead>(done, [self = shared_from_this(), done](const node::SolutionRead& read) {
-                      self->constraints(read.solution, std::nullopt, done);
-                    }));
+void Sources::read_solution(SnapshotId snapshot, const Answered<Constraints::Inputs>& done) {
+  auto read_area = [self = shared_from_this(), done](const node::SolutionRead& read) {
+    self->service_.area(read.solution, std::nullopt,
+                        then<node::AreaRead>(done, [done, solution = read.solution](node::AreaRead area) {
+                          done(Constraints::Inputs{solution, std::move(area)});
+                        }));
+  };
+  service_.solution(snapshot, true, then<node::SolutionRead>(done, std::move(read_area)));
 }
 
-void Sources::load_estimate(const AlarmSource& source, const Answered<Shared<Constraints>>& done) {
+void Sources::read_estimate(std::uint64_t id, const Answered<Constraints::Inputs>& done) {
   using SharedResult = node::StudyService::SharedResult;
-  const auto build = [self = shared_from_this(), done](const SharedResult& result, const node::AreaRead& area) {
-    auto work = [result, area, &membership = self->replica_.setup().membership] {
-      return std::make_shared<const Constraints>(Shared<node::Solution>(result, &result->solution), area, std::nullopt,
-                                                 membership);
-    };
-    node::compute_answer(self->runtime_, Urgency::read, std::move(work), done);
+  const auto gather = [done](const SharedResult& result, node::AreaRead area) {
+    Constraints::Inputs inputs{{result, &result->solution}, std::move(area)};
+    for (const center::InheritedOutage& outage : result->study.outcome->inherited()) {
+      inputs.owners_keys[solver::OutageKey{outage.key()}] =
+          solver::OutageKey{study::inherited_key(outage.key(), result->solver->center())};
+    }
+    done(std::move(inputs));
   };
-  const auto read = [self = shared_from_this(), build, done](const SharedResult& result) {
-    self->studies_.area(result, {}, {}, then<node::AreaRead>(done, std::bind_front(build, result)));
+  const auto read = [self = shared_from_this(), gather, done](const SharedResult& result) {
+    self->studies_.area(result, {}, {}, then<node::AreaRead>(done, std::bind_front(gather, result)));
   };
   const auto found = [self = shared_from_this(), read, done](const study::Study& study) {
     study.is_done() ? self->studies_.result(study, then<SharedResult>(done, read))
-                    : done(Refusal{Obstacle::unavailable, "this replica lacks the latest estimate; ask a sibling"});
+                    : done(Refusal{Obstacle::unavailable, "this replica lacks its results"});
   };
-  studies_.find(study::StudyId{source.study()}, results_awaited_for, then<study::Study>(done, found));
+  studies_.find(study::StudyId{id}, results_awaited_for, then<study::Study>(done, found));
 }
 
 }  // namespace tieline::api

@@ -77,7 +77,8 @@ class AnswerCache {
 
   /// Whether `get` would do without a load of its own.
   [[nodiscard]] bool has(const Key& key) const {
-    return state_->loading.contains(key) || std::ranges::count(state_->kept, key, &Kept::first) > 0;
+    const auto is_loading = [&](const auto& each) { return each.first == key && !each.second.expired(); };
+    return std::ranges::any_of(state_->loading, is_loading) || std::ranges::count(state_->kept, key, &Kept::first) > 0;
   }
 
   void get(const Key& key, const std::function<void(Answered<Shared>)>& load, Answered<Shared> done) {
@@ -86,29 +87,34 @@ class AnswerCache {
       done(kept->second);
       return;
     }
-    auto& waiting = state_->loading[key];
-    waiting.push_back(std::move(done));
-    if (waiting.size() == 1) {
-      load([state = state_, &runtime = runtime_, key](const Answer<Shared>& answer) {
-        const auto callers = std::move(state->loading.extract(key).mapped());
-        if (const auto* value = std::get_if<Shared>(&answer)) {
-          keep(state, runtime, key, *value);
-        }
-        for (const auto& caller : callers) {
-          caller(answer);
-        }
-      });
+    if (const auto waiting = state_->loading[key].lock()) {
+      waiting->push_back(std::move(done));
+      return;
     }
+    const auto waiting = std::make_shared<Callers>();
+    waiting->push_back(std::move(done));
+    state_->loading[key] = waiting;
+    load([state = state_, &runtime = runtime_, key, waiting](const Answer<Shared>& answer) {
+      state->loading.erase(key);
+      if (const auto* value = std::get_if<Shared>(&answer)) {
+        keep(state, runtime, key, *value);
+      }
+      for (const auto& caller : std::exchange(*waiting, {})) {
+        caller(answer);
+      }
+    });
   }
 
  private:
   using Kept = std::pair<Key, Shared>;
+  using Callers = std::vector<Answered<Shared>>;
 
   struct State {
     std::size_t capacity = 0;
     Duration lifetime{};
     std::list<Kept> kept;  ///< Most recently used first.
-    std::map<Key, std::vector<Answered<Shared>>> loading;
+    /// A load owns its callers, since they may own this cache and a stop drops the load unanswered.
+    std::map<Key, std::weak_ptr<Callers>> loading;
   };
 
   static void keep(const std::shared_ptr<State>& state, Runtime& runtime, const Key& key, Shared value) {

@@ -225,10 +225,7 @@ class ReplicaService final : public ClientService {
     if (!readable(done)) {
       return;
     }
-    // Its charter file may be from before the center grew, and then it is no majority. Only a seat rules that out.
-    // Or the others may have published on without its center, and be about to say so.
-    const bool is_alone = context_.membership.at(context_.self.center).replicas == 1;
-    if ((is_alone || context_.welcome() == Welcome::not_known_yet) && !healthy()) {
+    if (may_be_left_behind()) {
       allow_stale ? newest_known(done) : done(Refusal{Obstacle::unavailable, unready_reason_of(context_).message});
       return;
     }
@@ -241,14 +238,10 @@ class ReplicaService final : public ClientService {
         } else {
           done(*refusal);
         }
-      } else if (const ledger::Slot slot = std::get<ledger::Slot>(reached); slot == 0) {
-        deny("no solution has been published yet", done);
+      } else if (const std::optional<ledger::Entry> named = solution_at(std::get<ledger::Slot>(reached))) {
+        read(*named, false, done);
       } else {
-        // Not this replica's newest, which may have arrived since the majority answered.
-        const std::vector<ledger::Entry> entries = context_.ledger.entries(slot - 1, 1);
-        // Earlier versions took positions from stray disks. No reader can have been shown more than the newest.
-        const auto named = entries.at(0).record.has_published() ? entries.front() : context_.ledger.latest_published();
-        named ? read(*named, false, done) : deny("no solution has been published yet", done);
+        deny("no solution has been published yet", done);
       }
     });
   }
@@ -289,13 +282,17 @@ class ReplicaService final : public ClientService {
       list(position());
       return;
     }
-    latest(false, [this, list, done](const Answer<SolutionRead>& answer) {
-      if (const auto* refusal = std::get_if<Refusal>(&answer)) {
-        refusal->obstacle == Obstacle::not_found || refusal->obstacle == Obstacle::expired ? list(0) : done(*refusal);
-      } else {
-        list(context_.ledger.outcome(SnapshotId{std::get<SolutionRead>(answer).solution->record.snapshot()})->slot);
+    if (may_be_left_behind()) {
+      done(Refusal{Obstacle::unavailable, unready_reason_of(context_).message});
+      return;
+    }
+    // The latest need not be readable for this.
+    followed_until_ = context_.runtime.now() + follower_remembered;
+    watermark_.reach(then<ledger::Slot>(done, [this, list, done](ledger::Slot reached) {
+      if (const std::optional<ledger::Entry> named = solution_at(reached); named || serving(done)) {
+        list(named ? named->slot : 0);
       }
-    });
+    }));
   }
 
   [[nodiscard]] bool has_expired(SnapshotId solution) const override { return context_.store.has_expired(solution); }
@@ -333,6 +330,23 @@ class ReplicaService final : public ClientService {
         answer(solver ? std::optional(outdated_boundaries_[model]) : std::nullopt);
       });
     }
+  }
+
+  /// Its charter file may be from before the center grew, and then it is no majority. Only a seat rules that out.
+  /// Or the others may have published on without its center, and be about to say so.
+  [[nodiscard]] bool may_be_left_behind() const {
+    const bool is_alone = context_.membership.at(context_.self.center).replicas == 1;
+    return (is_alone || context_.welcome() == Welcome::not_known_yet) && !healthy();
+  }
+
+  /// Not this replica's newest, which may have arrived since the majority answered.
+  [[nodiscard]] std::optional<ledger::Entry> solution_at(ledger::Slot read_position) const {
+    if (read_position == 0) {
+      return std::nullopt;
+    }
+    const std::vector<ledger::Entry> entries = context_.ledger.entries(read_position - 1, 1);
+    // Earlier versions took positions from stray disks. No reader can have been shown more than the newest.
+    return entries.at(0).record.has_published() ? entries.front() : context_.ledger.latest_published();
   }
 
   template <typename Value>
