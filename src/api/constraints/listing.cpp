@@ -106,7 +106,7 @@ void set_lack(AlarmSource& source, AlarmSource::Lack lack, std::string_view why)
   const bool has_failed = lack == AlarmSource::FAILED;
   source.set_lack(lack);
   source.clear_cautions();
-  fill(*source.add_cautions(), has_failed ? "estimate_failed" : "unreadable", "alarm", 1,
+  fill(*source.add_cautions(), has_failed ? failed_estimate_kind : "unreadable", "alarm", 1,
        fmt::format("THE PRESENT STATE IS NOT ASSESSED: the {} of snapshot {} {}: {}",
                    source.has_study() ? "estimate" : "solution", source.snapshot(),
                    has_failed ? "HAS FAILED" : "CANNOT BE READ", why));

@@ -7,6 +7,9 @@
 
 namespace tieline::api {
 
+/// Of its caution.
+inline constexpr std::string_view failed_estimate_kind = "estimate_failed";
+
 /// Fills in its counts and cautions.
 void summarise(center::AlarmSource& source, const Constraints& constraints);
 /// Its rows, with one for each further element that has an alarm in `book`.

@@ -348,6 +348,7 @@ std::string render_constraint_metrics(const LiveList& list, const Membership& me
     levels.Add({source, {"level", std::string(level_names[level++])}}).Set(count);
   }
   auto& cautions = gauges("constraints_cautions", "The count of each caution that the live list has.");
+  cautions.Add({{"source", "estimate"}, {"kind", std::string(failed_estimate_kind)}, {"level", "alarm"}});
   for (const AlarmSource* each : {&book.unassessed(), &shown}) {
     for (const AlarmCaution& caution : each->cautions()) {
       cautions.Add({{"source", std::string(source_name(*each))}, {"kind", caution.kind()}, {"level", caution.level()}})
