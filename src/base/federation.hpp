@@ -23,6 +23,8 @@ struct Physics {
   /// Of a limit, from which a flow is a warning. It is each center's own, and changes no verdict, so it is not
   /// compared.
   std::uint32_t warning_percent = 90;
+  /// Peers hear that a tie is overloaded also by a private limit at this center's end. It is not compared either.
+  bool tells_end_limits = true;
 
   bool operator==(const Physics& other) const {
     return slack == other.slack && q_limits == other.q_limits && rules == other.rules && settles == other.settles;

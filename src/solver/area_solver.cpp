@@ -34,11 +34,11 @@ ModelSolver::ModelSolver(const ModelSolver& like, grid::Grid grid)
       batches_(like.batches_),
       outage_memory_(model_.outages.size()) {}
 
-ModelSolver::ModelSolver(const ModelSolver& original, const ChosenOutages& chosen)
+ModelSolver::ModelSolver(const ModelSolver& original, const ChosenOutages& chosen, Physics physics)
     : center_(original.center_),
       model_(original.model_),
       keys_(original.keys_),
-      physics_(original.physics_),
+      physics_(physics),
       layout_(original.layout_),
       schedule_(original.schedule_),
       batches_(original.batches_),

@@ -27,7 +27,7 @@ class ModelSolver final : public AreaSolver, public std::enable_shared_from_this
   /// With the outages and batches of `like`, on another way of joining the same nodes.
   ModelSolver(const ModelSolver& like, grid::Grid grid);
   /// See `fork`.
-  ModelSolver(const ModelSolver& original, const ChosenOutages& chosen);
+  ModelSolver(const ModelSolver& original, const ChosenOutages& chosen, Physics physics);
 
   [[nodiscard]] CenterId center() const override { return center_; }
   [[nodiscard]] Physics physics() const override { return physics_; }

@@ -30,9 +30,10 @@ SwitchedSolver::SwitchedSolver(CenterId center, grid::Model model, std::vector<O
                                           std::move(keys), physics);
 }
 
-SwitchedSolver::SwitchedSolver(const SwitchedSolver& original, const ChosenOutages& chosen) : model_(original.model_) {
+SwitchedSolver::SwitchedSolver(const SwitchedSolver& original, const ChosenOutages& chosen, Physics physics)
+    : model_(original.model_) {
   const auto forked = [&](const Prepared& each) {
-    return Prepared{each.topology, std::make_shared<const ModelSolver>(*each.solver, chosen)};
+    return Prepared{each.topology, std::make_shared<const ModelSolver>(*each.solver, chosen, physics)};
   };
   own_ = forked(original.own_);
   {
@@ -88,11 +89,11 @@ AreaAtSnapshot at_snapshot(const AreaSolver& solver, const grid::Snapshot& snaps
           grid::with_snapshot(solver.model().grid, snapshot)};
 }
 
-std::shared_ptr<const AreaSolver> fork(const AreaSolver& solver, const ChosenOutages& chosen) {
+std::shared_ptr<const AreaSolver> fork(const AreaSolver& solver, const ChosenOutages& chosen, Physics physics) {
   if (const auto* switched = dynamic_cast<const SwitchedSolver*>(&solver)) {
-    return std::make_shared<const SwitchedSolver>(*switched, chosen);
+    return std::make_shared<const SwitchedSolver>(*switched, chosen, physics);
   }
-  return std::make_shared<const ModelSolver>(dynamic_cast<const ModelSolver&>(solver), chosen);
+  return std::make_shared<const ModelSolver>(dynamic_cast<const ModelSolver&>(solver), chosen, physics);
 }
 
 }  // namespace tieline::solver

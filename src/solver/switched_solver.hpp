@@ -21,7 +21,7 @@ class SwitchedSolver final : public AreaSolver {
  public:
   SwitchedSolver(CenterId center, grid::Model model, std::vector<OutageKey> keys, Physics physics);
   /// See `fork`.
-  SwitchedSolver(const SwitchedSolver& original, const ChosenOutages& chosen);
+  SwitchedSolver(const SwitchedSolver& original, const ChosenOutages& chosen, Physics physics);
 
   [[nodiscard]] CenterId center() const override { return own_.solver->center(); }
   [[nodiscard]] Physics physics() const override { return own_.solver->physics(); }
@@ -51,7 +51,7 @@ class SwitchedSolver final : public AreaSolver {
 AreaAtSnapshot at_snapshot(const AreaSolver& solver, const grid::Snapshot& snapshot);
 
 /// A copy of such a solver whose batches have only the chosen outages. It shares the work of ordering the model, but
-/// what it learns from its solves never reaches the original.
-std::shared_ptr<const AreaSolver> fork(const AreaSolver& solver, const ChosenOutages& chosen);
+/// what it learns from its solves never reaches the original. `physics` must equal the original's.
+std::shared_ptr<const AreaSolver> fork(const AreaSolver& solver, const ChosenOutages& chosen, Physics physics);
 
 }  // namespace tieline::solver

@@ -30,6 +30,12 @@ peer::Stamp fresh_stamp(Runtime& runtime) {
   return stamp;
 }
 
+bool has_no_failure(const Delegates::Responses& responses) {
+  return std::ranges::all_of(responses | std::views::values, [](const auto& response) {
+    return response->joined().failure() == peer::STUDY_FAILURE_NONE;
+  });
+}
+
 /// The centers that have left, and to which a tie or a DC line is still in service.
 std::set<CenterId> former_neighbours(const solver::PerCenter<peer::Outline>& outlines, const Membership& membership) {
   std::set<CenterId> found;
@@ -68,6 +74,9 @@ Conductor::Conductor(const Context& context, Runtime& runtime, Order order, Inst
       deadline_(deadline),
       lost_attempts_(lost_attempts),
       order_(std::move(order)),
+      solution_(context.outcome_of(SnapshotId{order_->snapshot()}).has_published()
+                    ? order_->snapshot()
+                    : context.last_published().snapshot()),
       events_(std::move(events)),
       lost_([this] {
         if (end()) {
@@ -109,6 +118,7 @@ void Conductor::invite(ReplicaId delegate, Instant deadline) {
   }
   join.set_time_left_ms(std::chrono::ceil<std::chrono::milliseconds>(deadline - host_.runtime.now()).count());
   join.set_is_advisory(!order_->absent().empty());
+  join.set_solution(solution_);
   join.set_settings(context_.settings_digest);
   join.set_all_outages(order_->all_outages());
   *join.mutable_outages() = order_->outages();
@@ -118,7 +128,7 @@ void Conductor::invite(ReplicaId delegate, Instant deadline) {
     *join.mutable_relieves() = order_->relieve().state();
   }
   // The measurements are of the snapshot as it is, and would undo the effect of a change or a forecast.
-  if (!has_changes(*order_) && !order_->has_forecast_for_us() && !order_->is_comparison()) {
+  if (!has_changes(*order_) && !order_->has_forecast_for_us()) {
     *join.mutable_fits() = order_->absent();
   }
   if (order_->automatic()) {
@@ -169,11 +179,7 @@ void Conductor::take(const Result& joined) {
   joined_.size() == host_.membership.centers.size() ? solve_base_case() : fetch_last_equivalents();
 }
 
-// The solution that a study is compared with may have another list.
 std::set<std::uint64_t> Conductor::unknown_outages() const {
-  if (order_->is_comparison()) {
-    return {};
-  }
   std::set<std::uint64_t> unknown(order_->outages().begin(), order_->outages().end());
   for (const auto& joined : joined_ | std::views::values) {
     for (const std::uint64_t key : joined->outages()) {
@@ -309,10 +315,7 @@ void Conductor::confirm_slack_units(std::vector<peer::Island> islands) {
   }
   islands.pop_back();
   delegates_.gather(std::move(requests), [this, islands = std::move(islands)](const Delegates::Responses& responses) {
-    const bool stands = std::ranges::all_of(responses | std::views::values, [](const auto& response) {
-      return response->joined().failure() == peer::STUDY_FAILURE_NONE;
-    });
-    stands ? confirm_slack_units(islands) : finish(failed(peer::STUDY_FAILURE_NO_EQUIVALENT));
+    has_no_failure(responses) ? confirm_slack_units(islands) : finish(failed(peer::STUDY_FAILURE_NO_EQUIVALENT));
   });
 }
 
@@ -364,8 +367,28 @@ void Conductor::refuse(const peer::BaseResult& result) {
   center::StudyOutcome outcome = failed(peer::STUDY_FAILURE_NO_BASE_CASE, suspects);
   outcome.set_base_case_refusal(result.refusal());
   *outcome.mutable_inputs() = inputs_;
-  const bool tells_headroom = result.refusal() == peer::REASON_SHORTFALL || result.refusal() == peer::REASON_DIVERGED;
-  tells_headroom ? check_slack(std::move(outcome)) : finish(std::move(outcome));
+  result.refusal() == peer::REASON_DIVERGED ? explain_divergence(std::move(outcome)) : finish(std::move(outcome));
+}
+
+// Beyond the spans the equations are not the true ones, so it shows nothing that they have no solution.
+void Conductor::explain_divergence(center::StudyOutcome outcome) {
+  const Participant* own = enter(state_);
+  if (own == nullptr) {
+    return;
+  }
+  std::vector<peer::BaseSpan> others;
+  for (const auto& joined : joined_ | std::views::values) {
+    if (joined->has_span()) {
+      others.push_back(joined->span());
+    }
+  }
+  delegates_.scope().compute(
+      Urgency::long_chain,
+      [bound = own->bound(), inputs = own->inputs(), others] { return bound && bound->is_unbalanced(*inputs, others); },
+      [this, outcome = std::move(outcome)](bool is_unbalanced) {
+        finish(is_unbalanced ? failed(peer::STUDY_FAILURE_UNBALANCED) : outcome);
+      },
+      host_.refusing("a stored submission", lost_));
 }
 
 // Two are enough for each to tell whether another has changed.
@@ -392,11 +415,8 @@ void Conductor::spread(const peer::BaseResult& result) {
     return;
   }
   own->collect(delegates_.scope().guard([this](center::StudyOutcome outcome) {
-    if (relief_) {
-      relief_->when_tangents_are_in([this, held = share(std::move(outcome))] { check_slack(*held); });
-    } else {
-      check_slack(std::move(outcome));
-    }
+    base_allowed_.when(
+        [this, outcome = std::move(outcome)](const auto& /*signal*/) mutable { conclude(std::move(outcome)); });
   }));
   std::vector<const peer::Outline*> outlines;
   outlines.reserve(outlines_.size());
@@ -426,105 +446,41 @@ void Conductor::spread(const peer::BaseResult& result) {
       *base.mutable_inputs() = inputs_;
     }
   }
-  delegates_.gather(std::move(requests), [](const Delegates::Responses&) {});
+  delegates_.gather(std::move(requests), [this](const Delegates::Responses& responses) {
+    has_no_failure(responses) ? base_allowed_.set(share(peer::StudySignal()))
+                              : finish(failed(peer::STUDY_FAILURE_UNBALANCED));
+  });
   if (order_->has_relieve()) {
     relief_.emplace(host_, delegates_, order_, own->inputs()->solver, lost_);
   }
 }
 
-void Conductor::check_slack(center::StudyOutcome outcome) {
-  const bool has_forecast = inputs_.forecasts_given_at_us().count(raw(host_.self.center)) > 0;
-  if (context_.settings.physics.slack != SlackRule::shared || order_->is_comparison() ||
-      (!has_changes(*order_) && !has_forecast)) {
-    conclude(std::move(outcome));
+void Conductor::conclude(center::StudyOutcome outcome) {
+  if (!relief_) {
+    deliver(std::move(outcome));
     return;
   }
-  const Participant* own = enter(state_);
-  if (own == nullptr) {
-    return;
-  }
-  std::vector<const peer::JoinedStudy*> others;
-  for (const auto& [center, joined] : joined_) {
-    if (center != host_.self.center) {
-      others.push_back(joined.get());
-    }
-  }
-  const auto done = std::make_shared<center::StudyOutcome>(std::move(outcome));
-  delegates_.scope().compute(
-      Urgency::long_chain,
-      [done, inputs = own->inputs(), plain = plain_span(others)] { return BeyondBound(*done, inputs, plain); },
-      [this, done](const BeyondBound& beyond) {
-        beyond.is_empty() ? conclude(std::move(*done)) : compare_with_unchanged(done, beyond);
-      },
-      host_.refusing("a study's results", lost_));
+  relief_->add_multipliers(std::move(outcome), [this](center::StudyOutcome more) { plan(std::move(more)); });
 }
 
-// The delegates of a shared study hold their results meanwhile.
-void Conductor::compare_with_unchanged(const Unjudged& outcome, const BeyondBound& beyond) {
-  if (order_->has_title() ? state_ == State::ended : !end()) {
-    return;
-  }
-  state_ = State::comparing;
-  const center::StudyOrder usual = without_changes(*order_, beyond.has_outages());
-  if (!beyond.is_refused() || order_->layers().empty()) {
-    compare(outcome, beyond, usual, false);
-    return;
-  }
-  center::StudyOrder beneath = usual;
-  *beneath.mutable_layers() = order_->layers();
-  solve_beside(std::move(beneath), [=, this](const center::StudyOutcome& layers) {
-    if (layers.failure() != peer::STUDY_FAILURE_NONE) {
-      finish(moved_too_far());
-      return;
-    }
-    BeyondBound above = beyond;
-    above.stand_on(layers.balance());
-    compare(outcome, above, usual, false);
-  });
-}
-
-void Conductor::compare(const Unjudged& outcome, const BeyondBound& beyond, const center::StudyOrder& usual_order,
-                        bool is_last) {
-  // The changes may be what mends a snapshot, or balances a neighbour's forecast. The asker has seen the latest
-  // solution.
-  const std::uint64_t latest = context_.last_published().snapshot();
-  is_last |= latest == 0 || (latest == order_->snapshot() && !order_->has_forecast_for_us());
-  const auto judge = [=, this](const BeyondBound& left) {
-    if (left.is_empty() || is_last) {
-      delegates_.scope().compute(
-          Urgency::long_chain, [outcome, left] { return left.withhold(std::move(*outcome)); },
-          [this, stages = left.stages()](center::StudyOutcome shown) { conclude(std::move(shown), stages); },
-          host_.refusing("a study's results", lost_));
-    } else {
-      center::StudyOrder published = usual_order;
-      published.set_snapshot(latest);
-      published.clear_forecast_for_us();
-      compare(outcome, left, published, true);
+// Each trial has its own delegates. Those of a shared study hold their results meanwhile, and others are released.
+void Conductor::plan(center::StudyOutcome outcome) {
+  const auto solve = [this](center::StudyOrder trial, Relief::Done done) {
+    if (order_->has_title() ? state_ != State::ended : end()) {
+      state_ = State::planning;
+      solve_beside(std::move(trial), std::move(done));
     }
   };
-  solve_beside(usual_order, [this, judge, beyond](center::StudyOutcome usual) {
-    if (usual.failure() != peer::STUDY_FAILURE_NONE) {
-      judge(beyond);
-      return;
-    }
-    const auto work = [beyond, done = share(std::move(usual))] {
-      BeyondBound left = beyond;
-      left.compare(*done);
-      return left;
-    };
-    delegates_.scope().compute(Urgency::long_chain, work, judge, host_.refusing("a study's results", lost_));
-  });
+  relief_.value().add_plan(std::move(outcome), solve,
+                           [this](center::StudyOutcome planned) { deliver(std::move(planned)); });
 }
 
 // `done` may replace the conductor that calls it, so it waits for that to return.
 void Conductor::solve_beside(center::StudyOrder order, std::function<void(center::StudyOutcome)> done) {
-  if (state_ == State::ended) {
-    return;
-  }
   Events events = events_;
   events.finished = [this, done = std::move(done)](center::StudyOutcome outcome) {
     if (outcome.failure() == peer::STUDY_FAILURE_NONE || outcome.failure() == peer::STUDY_FAILURE_NO_BASE_CASE ||
-        outcome.moves_slack_too_far()) {
+        outcome.failure() == peer::STUDY_FAILURE_UNBALANCED) {
       delegates_.scope().after({}, [done, outcome = std::move(outcome)]() mutable { done(std::move(outcome)); });
     } else {
       finish(std::move(outcome));
@@ -540,20 +496,9 @@ void Conductor::solve_beside(center::StudyOrder order, std::function<void(center
                                         std::move(events));
 }
 
-void Conductor::conclude(center::StudyOutcome outcome, const std::set<std::uint64_t>& beyond_bound) {
-  if (outcome.failure() != peer::STUDY_FAILURE_NONE) {
-    finish(std::move(outcome));
-  } else if (relief_) {
-    relief_->add_multipliers(std::move(outcome),
-                             [=, this](center::StudyOutcome more) { deliver(std::move(more), beyond_bound); });
-  } else {
-    deliver(std::move(outcome), beyond_bound);
-  }
-}
-
-void Conductor::deliver(center::StudyOutcome outcome, const std::set<std::uint64_t>& beyond_bound) {
+void Conductor::deliver(center::StudyOutcome outcome) {
   if (!order_->has_title()) {
-    plan(std::move(outcome));
+    finish(std::move(outcome));
     return;
   }
   beside_.reset();
@@ -565,7 +510,6 @@ void Conductor::deliver(center::StudyOutcome outcome, const std::set<std::uint64
   if (order_->has_with()) {
     shared.set_with(order_->with());
   }
-  shared.mutable_beyond_bound()->Assign(beyond_bound.begin(), beyond_bound.end());
   solver::PerCenter<peer::StudyRequest> requests;
   for (const CenterId center : joined_ | std::views::keys) {
     if (center != host_.self.center) {
@@ -577,23 +521,8 @@ void Conductor::deliver(center::StudyOutcome outcome, const std::set<std::uint64
     }
   }
   delegates_.gather(std::move(requests), [this, outcome = std::move(outcome)](const Delegates::Responses&) mutable {
-    plan(std::move(outcome));
-  });
-}
-
-// The delegates are released for the first trial, which has its own.
-void Conductor::plan(center::StudyOutcome outcome) {
-  if (!relief_) {
     finish(std::move(outcome));
-    return;
-  }
-  const auto solve = [this](center::StudyOrder trial, Relief::Done done) {
-    if (end()) {
-      state_ = State::planning;
-      solve_beside(std::move(trial), std::move(done));
-    }
-  };
-  relief_->add_plan(std::move(outcome), solve, [this](center::StudyOutcome planned) { finish(std::move(planned)); });
+  });
 }
 
 Participant* Conductor::enter(State state) {

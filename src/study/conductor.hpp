@@ -7,7 +7,6 @@
 
 #include "study/participant.hpp"
 #include "study/relief.hpp"
-#include "study/slack_bound.hpp"
 #include "study/tie_fit.hpp"
 #include "study/ward_equivalent.hpp"
 
@@ -41,7 +40,7 @@ class Conductor {
   bool end();
 
  private:
-  enum class State : std::uint8_t { joining, standing_in, base_case, outages, comparing, sharing, planning, ended };
+  enum class State : std::uint8_t { joining, standing_in, base_case, outages, planning, sharing, ended };
 
   [[nodiscard]] std::uint32_t delegate_in(const Center& center, int lost_attempts) const;
   void invite(ReplicaId delegate, Instant deadline);
@@ -57,16 +56,13 @@ class Conductor {
   void name_changed(peer::StudyBase& base) const;
   void spread(const peer::BaseResult& result);
   void refuse(const peer::BaseResult& result);
-  void check_slack(center::StudyOutcome outcome);
-  using Unjudged = std::shared_ptr<center::StudyOutcome>;
-  void compare_with_unchanged(const Unjudged& outcome, const BeyondBound& beyond);
-  void compare(const Unjudged& outcome, const BeyondBound& beyond, const center::StudyOrder& usual_order, bool is_last);
+  void explain_divergence(center::StudyOutcome outcome);
+  void conclude(center::StudyOutcome outcome);
+  void plan(center::StudyOutcome outcome);
   /// Has `done` called unless that fails for another reason than its base case.
   void solve_beside(center::StudyOrder order, std::function<void(center::StudyOutcome)> done);
-  /// The outcome is within the bound, without those stages of outages. The others get their parts if it is shared.
-  void conclude(center::StudyOutcome outcome, const std::set<std::uint64_t>& beyond_bound = {});
-  void deliver(center::StudyOutcome outcome, const std::set<std::uint64_t>& beyond_bound);
-  void plan(center::StudyOutcome outcome);
+  /// The others get their parts if it is shared.
+  void deliver(center::StudyOutcome outcome);
   void finish(center::StudyOutcome outcome);
   /// Null if the attempt has ended, or is lost with this replica's participant.
   Participant* enter(State state);
@@ -77,6 +73,7 @@ class Conductor {
   Instant deadline_;
   int lost_attempts_;
   Order order_;
+  std::uint64_t solution_;  ///< As in peer::JoinStudy.
   Events events_;
   State state_ = State::joining;
   Task lost_;
@@ -91,8 +88,9 @@ class Conductor {
   Capacitors capacitors_ = Capacitors::kept;
   bool has_capacitors_ = false;
   peer::StudyInputs inputs_;
+  Later<peer::StudySignal> base_allowed_;  ///< By every center's span.
   std::vector<Duty> awaiting_end_;
-  /// While it is there, it stands for this one. It is a comparison (slack_bound.hpp) or a plan's trial (relief.hpp).
+  /// While it is there, it stands for this one. It is a plan's trial (relief.hpp).
   std::unique_ptr<Conductor> beside_;
   std::optional<Relief> relief_;
   Delegates delegates_;

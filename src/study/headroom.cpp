@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "study/own_network.hpp"
-#include "study/slack_bound.hpp"
+#include "study/slacks.hpp"
 #include "study/stand_in.hpp"
 #include "study/ward_equivalent.hpp"
 

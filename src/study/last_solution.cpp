@@ -197,8 +197,8 @@ Likeness LastSolution::likeness_to(const Inputs& own, const peer::StudyInputs& a
   return has_same_flows(assessment, estimate) ? Likeness::same_flows : Likeness::none;
 }
 
-void load_last_solution(const Context& context, const Scope& scope,
-                        const std::function<void(std::shared_ptr<const LastSolution>)>& done, const Task& lost) {
+void load_solution(const Context& context, const Scope& scope, const peer::Published& record,
+                   const std::function<void(std::shared_ptr<const LastSolution>)>& done, const Task& lost) {
   const auto fetch = [&context, &scope, done, lost](const std::string& name, const std::function<void(Blob)>& next) {
     const auto take = [done, lost, next](const store::ReplicatedStore::Fetched& got) {
       if (got.blob) {
@@ -210,20 +210,21 @@ void load_last_solution(const Context& context, const Scope& scope,
     const std::optional<Digest> digest = Digest::from_bytes(name);
     digest ? context.store.fetch(*digest, scope.guard(take)) : next(Blob::of(""));
   };
-  const peer::Published record = context.last_published();
   const CenterId self = context.host.self.center;
   const auto own = std::ranges::find(record.areas(), raw(self), &peer::SealedArea::center);
   if (own == record.areas().end()) {
     done(share(LastSolution()));
     return;
   }
-  const auto with_results = [=, &context, &scope, name = record.assessment()](const Blob& states, const Blob& results) {
+  const auto with_results = [=, &context, &scope, name = record.assessment()](bool shares_slack, const Blob& states,
+                                                                              const Blob& results) {
     fetch(name, [=, &context, &scope](const Blob& assessment) {
       fetch(solver::roster_of(*assessment.content).value_or(""), [=, &context, &scope](const Blob& roster) {
         load_inputs(context, scope, SnapshotId{record.snapshot()}, [=, &context, &scope](const auto& inputs) {
           const auto work = [=] {
-            return share(unpack({.record = record, .states = states.content, .inputs = inputs}, self, assessment,
-                                roster, results));
+            return share(
+                unpack({.record = record, .shares_slack = shares_slack, .states = states.content, .inputs = inputs},
+                       self, assessment, roster, results));
           };
           scope.compute(Urgency::long_chain, work, done, context.host.refusing("a stored solution", lost));
         });
@@ -235,7 +236,8 @@ void load_last_solution(const Context& context, const Scope& scope,
     const bool is_whole = seal.ParseFromString(*stored.content);
     // Without the states, less is proved.
     const auto go_on = [=](const store::ReplicatedStore::Fetched& states) {
-      fetch(seal.results(), std::bind_front(with_results, states.blob.value_or(Blob::of(""))));
+      fetch(seal.results(),
+            std::bind_front(with_results, !seal.slack_at_reference(), states.blob.value_or(Blob::of(""))));
     };
     const std::optional<Digest> states = Digest::from_bytes(seal.outage_states());
     is_whole&& states ? context.store.fetch(*states, scope.guard(go_on)) : lost();

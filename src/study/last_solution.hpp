@@ -23,6 +23,7 @@ enum class Likeness : std::uint8_t {
 struct LastSolution {
   peer::Assessment assessment;
   peer::Published record;
+  bool shares_slack = false;  ///< An amendment may have changed the rule since.
   peer::BaseResult base;
   center::AreaResults area;                                           ///< Only its islands.
   std::shared_ptr<const std::string> states = share(std::string());   ///< After its outages, unless they have expired.
@@ -46,8 +47,12 @@ struct LastSolution {
 };
 
 /// It is empty if there is none, or if it is gone for good. `lost` is called if it is only out of reach.
-void load_last_solution(const Context& context, const Scope& scope,
-                        const std::function<void(std::shared_ptr<const LastSolution>)>& done, const Task& lost);
+void load_solution(const Context& context, const Scope& scope, const peer::Published& record,
+                   const std::function<void(std::shared_ptr<const LastSolution>)>& done, const Task& lost);
+inline void load_last_solution(const Context& context, const Scope& scope,
+                               const std::function<void(std::shared_ptr<const LastSolution>)>& done, const Task& lost) {
+  load_solution(context, scope, context.last_published(), done, lost);
+}
 
 /// Leaves the stages with those keys undetermined, and without findings but for the violations of the `indicative`.
 /// Gives the number of their outages.

@@ -99,14 +99,14 @@ class ResumedCase final : public solver::AreaCase {
 
 }  // namespace
 
-std::shared_ptr<const solver::AreaCase> open_at_last_state(const Inputs& now, const LastSolution& last) {
-  auto plain = now.solver->open(now.readings);
+std::shared_ptr<const solver::AreaCase> open_at_last_state(const Inputs& now, solver::AreaAtSnapshot area,
+                                                           const LastSolution& last) {
+  auto plain = solver::open_area(area.solver, area.grid, now.solver->model().grid);
   if (!last.inputs || last.inputs->names.model() != now.names.model()) {
     return plain;
   }
   const Physics physics = now.solver->physics();
   const solver::AreaAtSnapshot before = solver::at_snapshot(*last.inputs->solver, last.inputs->readings);
-  solver::AreaAtSnapshot area = solver::at_snapshot(*now.solver, now.readings);
   const solver::Network network = solver::build_network(area.grid, physics);
   solver::Seed seed;
   // After an amendment of the physics, the saved state may not fit.

@@ -5,11 +5,13 @@
 
 #include <memory>
 
+#include "solver/switched_solver.hpp"
 #include "study/last_solution.hpp"
 
 namespace tieline::study {
 
 /// It has the model's own start if the model, or the way its nodes are joined, has changed since.
-std::shared_ptr<const solver::AreaCase> open_at_last_state(const Inputs& now, const LastSolution& last);
+std::shared_ptr<const solver::AreaCase> open_at_last_state(const Inputs& now, solver::AreaAtSnapshot area,
+                                                           const LastSolution& last);
 
 }  // namespace tieline::study

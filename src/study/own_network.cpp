@@ -16,6 +16,22 @@ bool OwnNetwork::is_tied(solver::Node bus) const {
   return piece >= 0 && piece < network_.tie_count();
 }
 
+std::vector<bool> OwnNetwork::buses_apart() const {
+  std::vector<bool> is_apart(network_.bus_count());
+  for (solver::Node bus = 0; bus < network_.bus_count(); ++bus) {
+    is_apart[bus] = pieces_.piece_of(bus) >= network_.tie_count();
+  }
+  return is_apart;
+}
+
+double OwnNetwork::tied_weight_mw() const {
+  double sum_mw = 0;
+  for (const solver::Unit& unit : network_.units) {
+    sum_mw += unit.running && is_tied(unit.bus) ? unit.weight * base_mva() : 0;
+  }
+  return sum_mw;
+}
+
 double OwnNetwork::tied_surplus_mw(double slack) const {
   double sum_mw = 0;
   for (const solver::Unit& unit : network_.units) {

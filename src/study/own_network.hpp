@@ -17,10 +17,15 @@ class OwnNetwork {
   ~OwnNetwork() = default;
 
   [[nodiscard]] double base_mva() const { return network_.base_mva; }
+  [[nodiscard]] const grid::Grid& grid() const { return grid_; }
+  /// By bus: it is in service, and reaches no tie.
+  [[nodiscard]] std::vector<bool> buses_apart() const;
   /// Of the buses that reach a tie.
   [[nodiscard]] double tied_load_mw() const;
   /// What those buses have to spare for the losses and the ties, at 1 pu and that slack.
   [[nodiscard]] double tied_surplus_mw(double slack) const;
+  /// What their units would add for a slack of 1, if they had no limits.
+  [[nodiscard]] double tied_weight_mw() const;
   /// What goes with the voltage, of all loads and shunts at 1 pu.
   [[nodiscard]] double yielding_load_mw() const;
   /// The running generators that reach one of its ties.

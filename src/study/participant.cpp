@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "solver/islands/area_owner.hpp"
+#include "solver/islands/open_area.hpp"
 #include "solver/switched_solver.hpp"
 #include "study/forecast.hpp"
 #include "study/headroom.hpp"
@@ -11,7 +12,6 @@
 #include "study/reactive_support.hpp"
 #include "study/relief.hpp"
 #include "study/sharing.hpp"
-#include "study/slack_bound.hpp"
 #include "study/tie_fit.hpp"
 
 namespace tieline::study {
@@ -63,6 +63,19 @@ std::vector<const peer::Manifest*> manifests_in(const Delegates::Responses& resp
   return manifests;
 }
 
+std::set<std::uint64_t> beyond_span_in(const Delegates::Responses& responses) {
+  std::set<std::uint64_t> stages;
+  for (const auto& [center, response] : responses) {
+    stages.insert(response->beyond_span().begin(), response->beyond_span().end());
+  }
+  return stages;
+}
+
+/// It has the centers' own readings and nothing else, as a live snapshot has.
+bool is_automatic(const peer::JoinStudy& asked) {
+  return !asked.shared_without().empty() && asked.layers().empty() && !asked.has_forecast_for_us();
+}
+
 std::set<CenterId> centers_in(const google::protobuf::RepeatedField<std::uint32_t>& ids) {
   std::set<CenterId> centers;
   for (const std::uint32_t id : ids) {
@@ -108,7 +121,7 @@ void Participant::open_with_layers(const Duty& join, Notes& forecasts) {
         refuse_to_join(host_, join, peer::STUDY_FAILURE_LAYER_GONE);
       }
       end();
-    } else if (asked_->has_forecast_for_us() && !is_comparison()) {
+    } else if (asked_->has_forecast_for_us()) {
       open_with_forecast(join, forecasts, asked_->forecast_for_us());
     } else {
       open(join, nullptr);
@@ -172,12 +185,35 @@ void Participant::open(const Duty& join, const Notes::Forecast& forecast) {
     }
     load_models(join, models, {}, [=, this](Models loaded) { prepare(join, forecast, stored, std::move(loaded)); });
   };
-  const auto go_on = [this, snapshot, compute](std::shared_ptr<const LastSolution> last) {
-    last_ = std::move(last);
-    load_inputs(context_, delegates_.scope(), snapshot, compute);
+  load_solutions(join, [this, snapshot, compute] { load_inputs(context_, delegates_.scope(), snapshot, compute); });
+}
+
+void Participant::load_solutions(const Duty& join, const Task& done) {
+  const bool is_bound = context_.settings.physics.slack == SlackRule::shared && !is_automatic(*asked_);
+  const peer::Published spanning = is_bound && asked_->solution() != 0
+                                       ? context_.outcome_of(SnapshotId{asked_->solution()}).published()
+                                       : peer::Published();
+  // One of the two has yet to hear of a solution.
+  if (is_bound ? spanning.snapshot() != asked_->solution()
+               : is_automatic(*asked_) && asked_->snapshot() <= context_.last_published().snapshot()) {
+    excuse(join, Lack::out_of_reach);
+    return;
+  }
+  const auto take = [this, done](std::shared_ptr<const LastSolution> solution) {
+    spanned_by_ = std::move(solution);
+    done();
   };
-  join->common().study().join().is_advisory() ? load_last_solution(context_, delegates_.scope(), go_on, lost_)
-                                              : go_on(nullptr);
+  const auto go_on = [=, this](std::shared_ptr<const LastSolution> last) {
+    last_ = std::move(last);
+    if (!is_bound) {
+      done();
+    } else if (last_ && last_->record.snapshot() == spanning.snapshot()) {
+      take(last_);
+    } else {
+      load_solution(context_, delegates_.scope(), spanning, take, lost_);
+    }
+  };
+  asked_->is_advisory() ? load_last_solution(context_, delegates_.scope(), go_on, lost_) : go_on(nullptr);
 }
 
 void Participant::load_models(const Duty& join, const std::vector<Digest>& names, Models loaded,
@@ -201,12 +237,14 @@ void Participant::prepare(const Duty& join, const Notes::Forecast& forecast, std
                           Models forecast_models) {
   const auto work = [asked = join->common().study().join(), extended = context_.extended_model,
                      stored = std::move(stored), forecast, models = std::move(forecast_models), order = order_,
-                     layers = layers_, last = last_] {
+                     layers = layers_, last = last_, solution = std::move(spanned_by_)] {
     std::vector<const grid::Grid*> grids(models.size());
     std::ranges::transform(models, grids.begin(),
                            [](const auto& each) { return each ? &each->model().grid : nullptr; });
     Inputs inputs = *stored;
-    peer::JoinedStudy content;
+    Inputs stated;
+    Opened opened;
+    peer::JoinedStudy& content = opened.joined;
     try {
       const grid::Snapshot expected = forecast ? read_forecast_for_any(StoredForecast::decode(forecast->value()).rows,
                                                                        grids, inputs.solver->model().grid)
@@ -215,24 +253,41 @@ void Participant::prepare(const Duty& join, const Notes::Forecast& forecast, std
         inputs.lay_over(expected);
         content.set_forecast_given_at_us(static_cast<std::int64_t>(forecast->version()));
       }
+      stated = inputs;
       for (const Order& layer : layers) {
         inputs.apply(layer->changes(), "changes");
       }
       inputs.apply(order ? order->changes() : "", "changes");
     } catch (const InputError&) {
-      return Opened();
+      content.set_failure(peer::STUDY_FAILURE_BAD_READINGS);
+      return opened;
     }
-    InheritedOutages inherited;
+    if (order && order->has_relieve()) {
+      opened.relieved = resolved(order->relieve(), inputs.solver->model().grid);
+      if (!opened.relieved) {
+        content.set_failure(peer::STUDY_FAILURE_UNKNOWN_ELEMENT);
+        return opened;
+      }
+    }
     if (last) {
-      inherited = outages_to_inherit(*last, centers_in(asked.shared_without()), inputs.solver->model());
+      opened.inherited = outages_to_inherit(*last, centers_in(asked.shared_without()), inputs.solver->model());
       declare_measured_ties(inputs, centers_in(asked.fits()), content);
     }
     const solver::ChosenOutages chosen = chosen_in(asked);
     declare_own_outages(*inputs.solver, chosen, content);
-    inputs.solver = solver::fork(*extended->with(inputs.solver, inherited), chosen);
-    auto area_case = last ? open_at_last_state(inputs, *last) : inputs.solver->open(inputs.readings);
-    declare_plain_span(grid::with_readings(inputs.solver->model().grid, inputs.readings), content);
-    return Opened{share(std::move(inputs)), std::move(area_case), std::move(content), std::move(inherited)};
+    Physics physics = inputs.solver->physics();
+    physics.tells_end_limits = order || is_automatic(asked);
+    inputs.solver = solver::fork(*extended->with(inputs.solver, opened.inherited), chosen, physics);
+    solver::AreaAtSnapshot area = solver::at_snapshot(*inputs.solver, inputs.readings);
+    opened.bound = solution ? share(SlackBound(*solution, chosen, stated, inputs)) : nullptr;
+    if (opened.bound && !order) {
+      opened.bound->hide_limits(area.grid);
+      opened.bound->declare(content);
+    }
+    opened.area_case = last ? open_at_last_state(inputs, std::move(area), *last)
+                            : solver::open_area(area.solver, std::move(area.grid), inputs.solver->model().grid);
+    opened.inputs = share(std::move(inputs));
+    return opened;
   };
   delegates_.scope().compute(
       Urgency::long_chain, work, [this, join](Opened opened) { joined(join, std::move(opened)); },
@@ -256,13 +311,15 @@ void Participant::joined(const Duty& join, Opened opened) {
     return;
   }
   if (!opened.area_case) {
-    refuse_to_join(host_, join, peer::STUDY_FAILURE_BAD_READINGS);
+    refuse_to_join(host_, join, opened.joined.failure());
     end();
     return;
   }
   state_ = State::base_case;
   inputs_ = std::move(opened.inputs);
   inherited_ = std::move(opened.inherited);
+  bound_ = std::move(opened.bound);
+  relieved_ = std::move(opened.relieved);
   peer::StudyResponse response;
   peer::JoinedStudy& content = *response.mutable_joined() = std::move(opened.joined);
   *content.mutable_outline() = opened.area_case->outline();
@@ -276,7 +333,7 @@ void Participant::joined(const Duty& join, Opened opened) {
 
 void Participant::answer_for(CenterId area, const std::shared_ptr<const solver::AreaCase>& area_case) {
   areas_.erase(area);
-  areas_.try_emplace(area, host_, runtime_, area, area_case, lost_);
+  areas_.try_emplace(area, host_, runtime_, area, area_case, order_ ? nullptr : bound_, lost_);
 }
 
 void Participant::settle_stand_ins(const peer::BaseResult& base, const std::function<void(Equivalents)>& done) {
@@ -307,6 +364,7 @@ void Participant::serve(const Duty& duty) {
     confirm_slack_unit(duty);
   } else if (request.has_base()) {
     take_base(duty);
+    own_area().serve(duty);
   } else if (request.has_manifest()) {
     serve_manifest(duty);
   } else if (request.has_share()) {
@@ -338,7 +396,6 @@ void Participant::confirm_slack_unit(const Duty& duty) {
 }
 
 void Participant::take_base(const Duty& duty) {
-  respond(host_, duty);
   if (state_ >= State::outages) {
     return;
   }
@@ -381,11 +438,11 @@ void Participant::begin_outages(const peer::StudyBase& base) {
   }
   const bool others_changed = std::ranges::count(base.changed(), raw(host_.self.center)) < base.changed_size();
   const bool has_outages = inputs_->solver->batch_count() > 0;
-  if (!has_outages && !(last_ && collected_) && !is_comparison()) {
+  if (!has_outages && !(last_ && collected_)) {
     for_equivalents.clear();
   }
   delegates_.gather(std::move(for_equivalents), [this, others_changed, has_outages](const auto& equivalents) {
-    equivalents_ = last_ || is_comparison() ? equivalents : Delegates::Responses();
+    equivalents_ = last_ ? equivalents : Delegates::Responses();
     has_outages ? own(equivalents, others_changed) : confirm();
   });
   if (collected_) {
@@ -450,13 +507,22 @@ void Participant::drive(std::uint32_t batch, std::shared_ptr<solver::SolveDriver
 }
 
 void Participant::confirm() {
+  peer::Manifest keys;
+  for (const peer::OutageResult& outage : finished_.outages()) {
+    keys.add_outages()->set_key(outage.key());
+  }
   solver::PerCenter<peer::StudyRequest> requests;
   for (const peer::UsedAnswer& used : finished_.used()) {
-    if (used.has_flows()) {
-      *requests[CenterId{used.center()}].mutable_confirm()->add_used() = used;
+    peer::Manifest& part = *requests[CenterId{used.center()}].mutable_confirm();
+    if (part.used().empty()) {
+      part = keys;
     }
+    *part.add_used() = used;
   }
-  delegates_.gather(std::move(requests), [this](const auto&) { manifest_.set(share(std::move(finished_))); });
+  delegates_.gather(std::move(requests), [this](const Delegates::Responses& responses) {
+    beyond_span_ = beyond_span_in(responses);
+    manifest_.set(share(std::move(finished_)));
+  });
 }
 
 void Participant::serve_manifest(const Duty& duty) {
@@ -464,6 +530,7 @@ void Participant::serve_manifest(const Duty& duty) {
     peer::StudyResponse response;
     *response.mutable_manifest()->mutable_outages() = whole->outages();
     add_answers_of(duty.from().center, *whole, *response.mutable_manifest());
+    response.mutable_beyond_span()->Assign(beyond_span_.begin(), beyond_span_.end());
     respond(host_, duty, std::move(response));
   });
 }
@@ -510,16 +577,13 @@ void Participant::assess(Delegates::Responses responses, Delegates::Responses su
       Urgency::long_chain,
       [center = host_.self.center, inputs = inputs_, base = base_, responses = std::move(responses),
        support = std::move(support), last = last_, all = study_inputs_, equivalents = equivalents_,
-       find = own_area().details(), is_comparison = is_comparison()] {
+       find = own_area().details()] {
         const std::vector<const peer::Manifest*> manifests = manifests_in(responses);
         solver::AreaRecord record = solver::collect(center, *base, manifests, find);
         record.results.set_warning_percent(inputs->solver->physics().warning_percent);
         peer::Assessment assessment = solver::assess({}, *base, manifests);
         assessment.set_is_settled(inputs->solver->physics().settles);
         center::StudyOutcome outcome;
-        if (is_comparison) {
-          *outcome.mutable_balance() = balance_of(*inputs, record.results, *base, equivalents_in(equivalents));
-        }
         if (last) {
           Doubts doubts =
               on_doubtful_headroom(*inputs, all, *base, equivalents_in(equivalents), assessment, record, *last);
@@ -537,6 +601,9 @@ void Participant::assess(Delegates::Responses responses, Delegates::Responses su
             outcome.set_base_case_refusal(peer::REASON_UNDETERMINED);
           }
         }
+        if (const std::set<std::uint64_t> beyond = beyond_span_in(responses); !beyond.empty()) {
+          outcome.set_outages_beyond_bound(withhold_stages(beyond, assessment, record.results));
+        }
         outcome.set_readings(grid::encode(inputs->readings));
         outcome.set_assessment(assessment.SerializeAsString());
         outcome.set_results(record.results.SerializeAsString());
@@ -546,6 +613,9 @@ void Participant::assess(Delegates::Responses responses, Delegates::Responses su
       [this](center::StudyOutcome outcome) {
         outcome.mutable_inputs()->Swap(&study_inputs_);
         *outcome.mutable_inherited() = inherited_;
+        if (relieved_) {
+          *outcome.mutable_relieved() = *relieved_;
+        }
         std::exchange(collected_, nullptr)(std::move(outcome));
         if (is_released_) {
           end();
@@ -556,27 +626,17 @@ void Participant::assess(Delegates::Responses responses, Delegates::Responses su
 
 void Participant::keep_shared(const Duty& duty) {
   held_.when([this, duty](const Outcome& held) {
-    const auto shared = duty.keep(duty->common().study().share());
-    delegates_.scope().compute(
-        Urgency::long_chain,
-        [held, shared] {
-          center::StudyOutcome shown =
-              without_stages(*held, {shared->beyond_bound().begin(), shared->beyond_bound().end()});
-          if (shared->has_multipliers()) {
-            *shown.mutable_relief()->mutable_multipliers() = shared->multipliers();
-          }
-          return shown;
-        },
-        [this, duty, shared](center::StudyOutcome shown) {
-          if (has_ended()) {
-            return;
-          }
-          state_ = State::sharing;
-          const Outcome outcome = share(std::move(shown));
-          context_.receive(received_order(conductor_.center, *asked_, *shared, *outcome), outcome,
-                           delegates_.scope().guard([this, duty] { respond(host_, duty); }));
-        },
-        host_.refusing("a study's results", lost_));
+    if (has_ended()) {
+      return;
+    }
+    state_ = State::sharing;
+    const peer::SharedStudy& shared = duty->common().study().share();
+    center::StudyOutcome outcome = *held;
+    if (shared.has_multipliers()) {
+      *outcome.mutable_relief()->mutable_multipliers() = shared.multipliers();
+    }
+    context_.receive(received_order(conductor_.center, *asked_, shared, *held), share(std::move(outcome)),
+                     delegates_.scope().guard([this, duty] { respond(host_, duty); }));
   });
 }
 

@@ -32,6 +32,8 @@ class Participant {
 
   [[nodiscard]] bool has_joined() const { return inputs_ != nullptr; }
   [[nodiscard]] const std::shared_ptr<const Inputs>& inputs() const { return inputs_; }
+  /// Null unless the slack is shared, and in an automatic estimate. The asker's own binds nothing.
+  [[nodiscard]] const std::shared_ptr<const SlackBound>& bound() const { return bound_; }
   [[nodiscard]] bool has_ended() const { return state_ == State::ended; }
   [[nodiscard]] solver::SharedCancellation cancellation() const { return cancellation_timer_.cancellation(); }
   /// These two must come before the base does.
@@ -56,15 +58,18 @@ class Participant {
 
   struct Opened {
     std::shared_ptr<const Inputs> inputs;
-    std::shared_ptr<const solver::AreaCase> area_case;  ///< Null if the readings do not fit the model.
+    std::shared_ptr<const solver::AreaCase> area_case;  ///< Null if `joined` has a failure.
     peer::JoinedStudy joined;                           ///< With only what takes long to find.
     InheritedOutages inherited;
+    std::shared_ptr<const SlackBound> bound;
+    std::optional<center::ReliefOrder> relieved;
   };
 
   void hold_results();
   void open_with_layers(const Duty& join, Notes& forecasts);
   void open_with_forecast(const Duty& join, Notes& forecasts, std::int64_t time_us);
   void open(const Duty& join, const Notes::Forecast& forecast);
+  void load_solutions(const Duty& join, const Task& done);
   using Models = std::vector<std::shared_ptr<const solver::AreaSolver>>;
   /// Any but the first is null if it is out of reach.
   void load_models(const Duty& join, const std::vector<Digest>& names, Models loaded,
@@ -89,7 +94,6 @@ class Participant {
   void keep_shared(const Duty& duty);
   void serve_tangents(const Duty& duty);
   void end();
-  [[nodiscard]] bool is_comparison() const { return order_ && order_->is_comparison(); }
   [[nodiscard]] StudiedArea& own_area() { return areas_.at(host_.self.center); }
 
   const Context& context_;
@@ -109,17 +113,21 @@ class Participant {
   Later<peer::StudyResponse> joined_;
   std::shared_ptr<const Inputs> inputs_;
   InheritedOutages inherited_;
+  std::shared_ptr<const LastSolution> spanned_by_;  ///< Until it has joined, if it is to have a bound.
+  std::shared_ptr<const SlackBound> bound_;
+  std::optional<center::ReliefOrder> relieved_;  ///< As in the outcome.
   solver::PerCenter<StudiedArea> areas_;
   std::shared_ptr<const peer::BaseResult> base_;
   peer::StudyInputs study_inputs_;
   std::set<CenterId> absent_;
   std::set<CenterId> owners_;                 ///< Of the outages that are studied.
   std::shared_ptr<const LastSolution> last_;  ///< If the study is advisory.
-  Delegates::Responses equivalents_;          ///< Likewise, or if it is a comparison.
+  Delegates::Responses equivalents_;          ///< Likewise.
   std::shared_ptr<const solver::OutageOwner> owner_;
   std::optional<round::DriverWindows> windows_;
   peer::Manifest finished_;
-  Later<peer::Manifest> manifest_;  ///< Once every area has confirmed it.
+  Later<peer::Manifest> manifest_;       ///< Once every area has confirmed it.
+  std::set<std::uint64_t> beyond_span_;  ///< Of its outages.
   bool seeks_doubts_ = false;
   Later<peer::StudyResponse> doubts_;
   Delegates delegates_;

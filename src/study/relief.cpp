@@ -4,6 +4,7 @@
 #include <ranges>
 #include <variant>
 
+#include "grid/model/names.hpp"
 #include "grid/stored/encoding.hpp"
 #include "solver/relief/factors.hpp"
 #include "solver/relief/plan_search.hpp"
@@ -44,6 +45,16 @@ solver::SolvedArea solved_area(std::shared_ptr<const solver::AreaSolver> solver,
           solver::RelievedState::in(assessment, {outcome, &outcome->states()}, state)};
 }
 
+std::optional<center::ReliefOrder> resolved(center::ReliefOrder order, const grid::Grid& model) {
+  const std::optional<std::int32_t> position =
+      grid::RowFinder(model).find(order.is_voltage() ? grid::Table::bus : grid::Table::branch, order.element());
+  if (!position) {
+    return std::nullopt;
+  }
+  order.set_position(*position);
+  return order;
+}
+
 struct Relief::Search {
   center::StudyOutcome outcome;
   Solve solve;
@@ -74,17 +85,18 @@ Relief::Relief(round::SolveHost& host, Delegates& delegates, Order order,
   });
 }
 
-void Relief::when_tangents_are_in(const Task& task) {
-  tangents_.when([task](const auto& /*tangents*/) { task(); });
+void Relief::add_multipliers(center::StudyOutcome outcome, const Done& done) {
+  tangents_.when(
+      [this, given = share(std::move(outcome)), done](const auto& /*all*/) { find_multipliers(given, done); });
 }
 
-void Relief::add_multipliers(center::StudyOutcome outcome, const Done& done) {
+void Relief::find_multipliers(const Outcome& outcome, const Done& done) {
   scope_.compute(
       Urgency::long_chain,
-      [given = share(std::move(outcome)), order = order_, solver = solver_, tangents = tangents_.get()] {
-        auto area = share(solved_area(solver, given, order->relieve().state()));
+      [given = outcome, solver = solver_, tangents = tangents_.get()] {
+        auto area = share(solved_area(solver, given, given->relieved().state()));
         center::StudyOutcome result = *given;
-        if (std::optional<peer::Multipliers> found = solver::find_multipliers(*area, order->relieve(), *tangents)) {
+        if (std::optional<peer::Multipliers> found = solver::find_multipliers(*area, given->relieved(), *tangents)) {
           *result.mutable_relief()->mutable_multipliers() = std::move(*found);
         }
         return std::pair(std::move(result), std::move(area));
@@ -107,9 +119,9 @@ void Relief::add_plan(center::StudyOutcome outcome, const Solve& solve, const Do
 void Relief::search_on(const std::shared_ptr<Search>& search, Outcome trial) {
   using Next = std::variant<std::monostate, center::StudyOrder, center::ReliefPlan>;
   const auto step = [state = search->state, trial = std::move(trial), area = area_, order = order_, solver = solver_,
-                     tangents = tangents_.get()]() -> Next {
+                     relieved = search->outcome.relieved(), tangents = tangents_.get()]() -> Next {
     if (!state->has_value()) {
-      state->emplace(*area, order->relieve(), *tangents);
+      state->emplace(*area, relieved, *tangents);
     }
     solver::PlanSearch& plans = state->value();
     if (trial) {

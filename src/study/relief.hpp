@@ -18,6 +18,9 @@ namespace tieline::study {
 solver::SolvedArea solved_area(std::shared_ptr<const solver::AreaSolver> solver, const Outcome& outcome,
                                const peer::ReliefState& state);
 
+/// With the position that its element has in that model. Nothing if the model has no single one of that name.
+std::optional<center::ReliefOrder> resolved(center::ReliefOrder order, const grid::Grid& model);
+
 /// The asker's side, in one attempt.
 class Relief {
  public:
@@ -29,15 +32,14 @@ class Relief {
   Relief(round::SolveHost& host, Delegates& delegates, Order order, std::shared_ptr<const solver::AreaSolver> solver,
          Task lost);
 
-  /// The delegates are needed until then.
-  void when_tangents_are_in(const Task& task);
-  /// Each adds to the `relief` of the study's outcome.
+  /// Each adds to the `relief` of the study's outcome. The first needs the delegates.
   void add_multipliers(center::StudyOutcome outcome, const Done& done);
   void add_plan(center::StudyOutcome outcome, const Solve& solve, const Done& done);
 
  private:
   struct Search;
 
+  void find_multipliers(const Outcome& outcome, const Done& done);
   void search_on(const std::shared_ptr<Search>& search, Outcome trial);
 
   round::SolveHost& host_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/malformed.hpp"
 #include "round/base_summary.hpp"
 #include "study/stand_in.hpp"
 
@@ -10,6 +11,30 @@ namespace {
 
 /// So few take one sweep. They go first, so that a study of one outage does not wait for one of all.
 constexpr int few_outages = 16;
+
+/// Of the outages that rest on the manifest's answers, by key.
+std::set<std::uint64_t> stages_beyond(const SlackBound& bound, const IslandSlacks& base, const peer::Manifest& manifest,
+                                      const solver::FindDetail& find) {
+  std::map<solver::AnswerId, std::set<std::uint64_t>> resting;
+  for (const peer::UsedAnswer& used : manifest.used()) {
+    for (const std::uint32_t position : used.outages()) {
+      require(std::cmp_less(position, manifest.outages_size()), "an answer is used for the manifest's outages");
+      resting[solver::AnswerId{used.answer()}].insert(manifest.outages(static_cast<int>(position)).key());
+    }
+  }
+  std::set<std::uint64_t> beyond;
+  for (const auto& [answer, keys] : resting) {
+    const std::string_view bytes = find(answer);
+    center::Detail detail;
+    require(detail.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())), "a detail can be read");
+    for (const OutageSlack& each : outage_slacks(base, detail)) {
+      if (!bound.allows_outage(each.slack) && keys.contains(each.key)) {
+        beyond.insert(each.key);
+      }
+    }
+  }
+  return beyond;
+}
 
 }  // namespace
 
@@ -26,9 +51,19 @@ void StudiedArea::serve(const Duty& duty) {
       *response.mutable_equivalent() = settled->equivalent();
       respond(host_, duty, std::move(response));
     });
+  } else if (request.has_base()) {
+    bound_ ? settled_.when([this, duty](const auto& /*settled*/) { judge_base(duty); }) : respond(host_, duty);
   } else {
     confirm(duty);
   }
+}
+
+void StudiedArea::judge_base(const Duty& duty) {
+  peer::StudyResponse response;
+  if (!bound_->allows_base_case(base_slacks_)) {
+    response.mutable_joined()->set_failure(peer::STUDY_FAILURE_UNBALANCED);
+  }
+  respond(host_, duty, std::move(response));
 }
 
 template <typename Area>
@@ -53,17 +88,25 @@ void StudiedArea::answer(const Duty& duty, const peer::Question& question, std::
       host_.refusing("a question", lost_));
 }
 
-// The check that a live snapshot makes at its seal.
+// The check that a live snapshot makes at its seal, and that of the span.
 void StudiedArea::confirm(const Duty& duty) {
   scope_.compute(
       Urgency::long_chain,
-      [center = center_, manifest = duty.keep(duty->common().study().confirm()), find = details()] {
+      [center = center_, manifest = duty.keep(duty->common().study().confirm()), find = details(), bound = bound_,
+       base = base_slacks_]() -> std::optional<peer::StudyResponse> {
         const peer::Manifest* only = manifest.get();
-        return solver::misread_answers(center, {&only, 1}, find).empty();
+        if (!solver::misread_answers(center, {&only, 1}, find).empty()) {
+          return std::nullopt;
+        }
+        const std::set<std::uint64_t> beyond =
+            bound ? stages_beyond(*bound, base, *only, find) : std::set<std::uint64_t>();
+        peer::StudyResponse response;
+        response.mutable_beyond_span()->Assign(beyond.begin(), beyond.end());
+        return response;
       },
-      [this, duty](bool is_confirmed) {
-        if (is_confirmed) {
-          respond(host_, duty);
+      [this, duty](std::optional<peer::StudyResponse> response) {
+        if (response) {
+          respond(host_, duty, std::move(*response));
         } else {
           host_.outbox.count("answer_misread");
           lost_();
@@ -82,13 +125,18 @@ void StudiedArea::settle(std::shared_ptr<const peer::BaseResult> base) {
   }
   scope_.compute(
       Urgency::long_chain,
-      [center = center_, area_case = case_, base = std::move(base), find = details()] {
+      [center = center_, area_case = case_, base = std::move(base), find = details(), bound = bound_] {
         peer::Base summary;
         *summary.mutable_result() = *base;
-        return area_case->settle(round::expand(summary, area_case->outline()),
-                                 solver::base_detail(center, *base, find));
+        const center::Detail detail = solver::base_detail(center, *base, find);
+        return std::pair(area_case->settle(round::expand(summary, area_case->outline()), detail),
+                         bound ? bound->watched_in(detail.islands()) : IslandSlacks());
       },
-      [this](auto settled) { settled_.set(std::move(settled)); }, host_.refusing("a base case", lost_));
+      [this](auto settled) {
+        base_slacks_ = std::move(settled.second);
+        settled_.set(std::move(settled.first));
+      },
+      host_.refusing("a base case", lost_));
 }
 
 void StudiedArea::keep(solver::AnswerId answer, std::optional<std::string> detail) {

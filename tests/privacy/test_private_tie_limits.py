@@ -25,12 +25,17 @@ def test_a_notice_has_no_figure_that_depends_on_it(scene, names):
     assert "%" not in cause["notice"]
 
 
-def test_a_neighbour_can_find_it_since_flow_and_overload_are_public(scene):
-    low_mw, high_mw = 250, 290
-    for _ in range(10):
-        load_mw = (low_mw + high_mw) / 2
-        study = scene.study(2, outages=["Line"], changes=rows_text(f"load,1,p,{load_mw}"))
-        assert study["state"] == "done", study
-        (outage,) = scene[2].get(f"/v1/studies/{study['study']}/contingencies")["contingencies"]
-        low_mw, high_mw = (low_mw, load_mw) if outage["overloaded_ties"] else (load_mw, high_mw)
-    assert high_mw == pytest.approx(LIMIT_MW, rel=1e-3)
+@pytest.mark.parametrize("load_mw", [250, 290])
+def test_only_its_owner_is_told_by_a_neighbours_study_that_it_is_passed(scene, load_mw):
+    study = scene.study(2, outages=["Line"], changes=rows_text(f"load,1,p,{load_mw}"), share="More load")
+    assert "private limits on ties" in study["scope"]
+    path = f"/v1/studies/{study['study']}"
+    assert [outage["overloaded_ties"] for outage in scene[2].get(f"{path}/contingencies")["contingencies"]] == [[]]
+    assert scene[1].get(f"{path}?wait=60")["state"] == "done"
+    assert [each["limit"] for each in scene[1].get(f"{path}/area")["violations"]] == [LIMIT_MW] * (load_mw > LIMIT_MW)
+
+
+def test_a_solution_and_its_owners_study_name_the_overloaded_tie(scene):
+    for path in ("/v1/solutions/1", f"/v1/studies/{scene.study(1)['study']}"):
+        (outage,) = scene[1].get(f"{path}/contingencies")["contingencies"]
+        assert len(outage["overloaded_ties"]) == 1

@@ -23,7 +23,7 @@ center::StudyOrder of_an_overloaded_tie(StudiedFederation& federation) {
   order.add_outages(outage->key());
   order.set_changes(fmt::format("table,element,field,value\nbranch,{},rate_c,{}\n", tie->element, 0.9 * mw(*tie)));
   center::ReliefOrder& relieve = *order.mutable_relieve();
-  relieve.set_position(static_cast<std::int32_t>(std::ssize(model.branches) + (tie - model.ties.begin())));
+  relieve.set_element(std::to_string(tie->element));
   relieve.mutable_state()->set_outage(outage->key());
   relieve.set_wants_plan(true);
   return order;

@@ -24,7 +24,7 @@ class ReliefWriter {
   ReliefWriter(const node::StudyResult& result, const Membership& membership)
       : result_(result),
         membership_(membership),
-        order_(result.study.order->has_relieve() ? &result.study.order->relieve() : nullptr),
+        order_(result.study.outcome->has_relieved() ? &result.study.outcome->relieved() : nullptr),
         relief_(result.study.outcome->relief()),
         names_(*result.solver, result.readings, json_) {}
 
@@ -143,7 +143,7 @@ node::Answer<Text> render_relief(const node::StudyResult& result, const Membersh
   if (!has_relief(study)) {
     return node::Refusal{node::Obstacle::not_found, subject + " is no relief: it was asked for without relieve"};
   }
-  const center::ReliefOrder& order = study.order->relieve();
+  const center::ReliefOrder& order = study.outcome->relieved();
   const peer::ReliefState& state =
       study.order->has_relieve() ? order.state() : study.outcome->relief().multipliers().state();
   if (state.has_outage()) {

@@ -40,7 +40,7 @@ void write_scope(JsonWriter& json, CenterId own, bool is_advisory, const Members
   }
   write_centers(json, "not_assessed", others, membership);
   json.field("scope", fmt::format("Violations and lost load are those of {} alone. Other centers are NOT ASSESSED, "
-                                  "and may have new ones.{}",
+                                  "and may have new ones, also by their private limits on ties.{}",
                                   membership.name_of(own),
                                   is_advisory ? " An estimated outage is NOT SHOWN TO BE SECURE: it may collapse on an "
                                                 "absent center's limits."
@@ -75,12 +75,15 @@ std::optional<std::string_view> failure_name(const center::StudyOutcome& outcome
     case peer::STUDY_FAILURE_CENTER_LEFT:
       return "center_left";
     case peer::STUDY_FAILURE_RATE_LIMITED:
-      return outcome.moves_slack_too_far() ? "unbalanced" : "rate_limited";
+      return "rate_limited";
+    case peer::STUDY_FAILURE_UNBALANCED:
+      return "unbalanced";
     case peer::STUDY_FAILURE_NO_EQUIVALENT:
       return "no_equivalent";
     case peer::STUDY_FAILURE_NO_BASE_CASE:
       return reason_name(outcome.base_case_refusal());
     case peer::STUDY_FAILURE_BAD_READINGS:
+    case peer::STUDY_FAILURE_UNKNOWN_ELEMENT:
       return "bad_readings";
     case peer::STUDY_FAILURE_UNKNOWN_OUTAGE:
       return "unknown_outage";
@@ -114,14 +117,13 @@ std::string describe_lack(const study::Study& study, const Membership& membershi
     case peer::STUDY_FAILURE_CENTER_LEFT:
       return fmt::format("snapshot {} has ties to {}, which has left the federation since; study a later snapshot",
                          study.order->snapshot(), centers);
+    case peer::STUDY_FAILURE_UNBALANCED:
+      return fmt::format(
+          "its base case has no solution within the bound on the shared slack. Its readings, changes and forecasts{} "
+          "would move that by over 1/16 of the units' PMAX, and show the neighbours' limits; make up for them "
+          "with this center's own units",
+          study.order->layers().empty() ? "" : ", together with those of the shared studies,");
     case peer::STUDY_FAILURE_RATE_LIMITED:
-      if (outcome.moves_slack_too_far()) {
-        return fmt::format(
-            "its base case has no solution within the bound on the shared slack. This center's changes or forecast{} "
-            "would move that by over 1/16 of the units' PMAX, and show the neighbours' limits; make up for them "
-            "with this center's own units",
-            study.order->layers().empty() ? "" : ", together with those of the shared studies,");
-      }
       return fmt::format("{} takes part in no more of this center's studies in this minute", centers);
     case peer::STUDY_FAILURE_NO_EQUIVALENT:
       return fmt::format("no replica that was asked has an equivalent of {} for every island that it shares",
@@ -132,6 +134,9 @@ std::string describe_lack(const study::Study& study, const Membership& membershi
       return fmt::format(
           "the forecast {}of {} does not fit its model and readings in this study, and must be given again",
           study.order->layers().empty() ? "" : "or the sum of the changes ", centers);
+    case peer::STUDY_FAILURE_UNKNOWN_ELEMENT:
+      return fmt::format("the model of snapshot {} has no single \"{}\" to relieve", study.order->snapshot(),
+                         study.order->relieve().element());
     case peer::STUDY_FAILURE_UNKNOWN_OUTAGE:
       return fmt::format("no center that takes part has the outage {:016x} on its list for snapshot {}",
                          fmt::join(outcome.unknown_outages(), " or "), study.order->snapshot());

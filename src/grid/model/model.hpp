@@ -101,6 +101,9 @@ struct Generator {
   bool always_shares = false;  ///< Not stored. It shares the slack whatever its output, as at a reference bus.
   bool keeps_output = false;   ///< Not stored. The topology step has found that it shares no slack.
   bool is_outsider = false;    ///< Not stored. The topology step has added it for the network behind a tie.
+  /// Not stored. It has no limit that the shared slack would reach only beyond these. See study/slack_bound.hpp.
+  double least_limited_slack = -std::numeric_limits<double>::infinity();
+  double most_limited_slack = std::numeric_limits<double>::infinity();
 
   [[nodiscard]] BusIndex regulated_bus() const { return control.regulated_bus == no_row ? bus : control.regulated_bus; }
 

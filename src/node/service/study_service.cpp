@@ -7,11 +7,11 @@
 #include <unordered_map>
 
 #include "base/key_text.hpp"
-#include "grid/model/names.hpp"
 #include "node/replica.hpp"
 #include "node/service/area_read.hpp"
 #include "study/forecast.hpp"
 #include "study/inputs.hpp"
+#include "study/relief.hpp"
 
 namespace tieline::node {
 namespace {
@@ -78,17 +78,15 @@ void add_relief(const ReliefRequest& asked, const solver::AreaSolver& solver, ce
   if (asked.is_settled && !solver.physics().settles) {
     throw InputError("relieve: this federation does not solve the settled stage");
   }
-  const grid::Table table = asked.is_voltage ? grid::Table::bus : grid::Table::branch;
-  const std::optional<std::int32_t> position = grid::RowFinder(solver.model().grid).find(table, asked.element);
-  if (!position) {
+  center::ReliefOrder& relieve = *order.mutable_relieve();
+  relieve.set_is_voltage(asked.is_voltage);
+  relieve.set_element(asked.element);
+  if (!study::resolved(relieve, solver.model().grid)) {
     throw InputError(
         fmt::format("relieve: this center's model has no single {} \"{}\"; a center relieves only its own "
                     "elements, and its own ends of ties",
                     asked.is_voltage ? "bus" : "branch", asked.element));
   }
-  center::ReliefOrder& relieve = *order.mutable_relieve();
-  relieve.set_is_voltage(asked.is_voltage);
-  relieve.set_position(*position);
   relieve.set_wants_plan(asked.wants_plan);
   if (asked.outage) {
     const std::uint64_t key = raw(*keys_of({*asked.outage}, solver, "relieve").begin());

@@ -232,6 +232,12 @@ Unit unit_of(const grid::Generator& generator, grid::BusType type, double base_m
     if (generator.always_shares) {
       unit.room_down = std::max(unit.room_down, std::min(rounding_share_of_pmax * unit.weight, most_rounding_pu));
     }
+    if (unit.room_up > unit.weight * generator.most_limited_slack) {
+      unit.room_up = unlimited;
+    }
+    if (unit.room_down > -unit.weight * generator.least_limited_slack) {
+      unit.room_down = unlimited;
+    }
   }
   // The least weight keeps a case with no scheduled power solvable.
   unit.spread = std::max(unit.scheduled.real(), 1e-3);

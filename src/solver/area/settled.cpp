@@ -360,7 +360,7 @@ center::Detail Settled::conclude(const Interior& reached, const Change& change, 
   }
   save_moves(change.moves, *findings.mutable_moves());
   answer.set_islanding(findings.dark_buses() > 0);
-  for (const TieId tie : overloaded_ties(findings, model_grid())) {
+  for (const TieId tie : overloaded_ties(findings, model_grid(), base_->solver->physics())) {
     answer.add_overloaded_ties(raw(tie));
   }
   if (interior.problem().scope.gives_reference()) {

@@ -262,13 +262,15 @@ void set_dark_buses(center::OutageFindings& findings, const Network& network, st
   }
 }
 
-std::vector<TieId> overloaded_ties(const center::OutageFindings& findings, const grid::Grid& grid) {
+std::vector<TieId> overloaded_ties(const center::OutageFindings& findings, const grid::Grid& grid, Physics physics) {
+  const std::size_t line_count = grid.branches.size() + grid.ties.size();
   std::vector<TieId> ties;
   for (const center::Violation& violation : findings.violations()) {
-    if (violation.kind() != center::VIOLATION_KIND_FLOW) {
+    if (violation.kind() != center::VIOLATION_KIND_FLOW ||
+        (violation.index() >= line_count && !physics.tells_end_limits)) {
       continue;
     }
-    const std::size_t line = violation.index() % (grid.branches.size() + grid.ties.size());
+    const std::size_t line = violation.index() % line_count;
     // Which of a tie's limits are passed, and how many, is this center's own business.
     if (line >= grid.branches.size() && std::ranges::count(ties, grid.ties[line - grid.branches.size()].id) == 0) {
       ties.push_back(grid.ties[line - grid.branches.size()].id);

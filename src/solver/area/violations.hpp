@@ -69,8 +69,8 @@ std::size_t count_shown(const Network& network, std::span<const Node> buses);
 /// `network` is the one before the outage.
 void set_dark_buses(center::OutageFindings& findings, const Network& network, std::span<const Node> dark);
 
-/// The ties that are listed at this area's end.
-std::vector<TieId> overloaded_ties(const center::OutageFindings& findings, const grid::Grid& grid);
+/// The ties that are listed at this area's end, as far as peers are told.
+std::vector<TieId> overloaded_ties(const center::OutageFindings& findings, const grid::Grid& grid, Physics physics);
 
 /// Does nothing if there are none.
 void add_findings(center::Detail& detail, OutageKey key, center::OutageFindings findings);

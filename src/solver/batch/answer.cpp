@@ -258,7 +258,8 @@ class BatchAnswerer {
       if (each.weakness.is_here()) {
         *answer_.add_weak() = graded(place, frailty_after(area_.tables, each), least_frailty);
       }
-      for (const TieId tie : overloaded_ties(each.violations, area_.settled->model_grid())) {
+      for (const TieId tie :
+           overloaded_ties(each.violations, area_.settled->model_grid(), area_.base->solver->physics())) {
         peer::TieInOutage& overloaded = *answer_.add_overloaded();
         overloaded.set_outage(place);
         overloaded.set_tie(raw(tie));

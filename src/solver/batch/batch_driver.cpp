@@ -376,7 +376,8 @@ class BatchDriver : public SolveDriver, public std::enable_shared_from_this<Batc
     result.set_max_tie_mismatch_pu(static_cast<float>(attempt.closed_within_pu.value()));
     result.set_rotation_rad(area_.base->rotation_rad - attempt.own.reference_turn_rad);
     auto& ties = *result.mutable_overloaded_ties();
-    for (const TieId tie : overloaded_ties(attempt.own.violations, area_.settled->model_grid())) {
+    for (const TieId tie :
+         overloaded_ties(attempt.own.violations, area_.settled->model_grid(), area_.base->solver->physics())) {
       ties.Add(raw(tie));
     }
     sort_unique(ties);
