@@ -747,8 +747,10 @@
 - [Backups from before a change of authority did not bring the federation back](security/going-back-past-a-new-authority.md)
 - [A grown center answered the studies that it had refused](security/grown-center-answers-studies-it-refused.md)
 - [A head that came in pieces had no limit](security/head-in-pieces-has-no-limit.md)
+- [Readings for a refused snapshot lifted the bound on the slack](security/late-submission-lifts-the-slack-bound.md)
 - [A late withdrawal ended the name's new token](security/late-withdrawal-ends-the-new-token.md)
 - [The list of named tokens could be open to all](security/list-of-named-tokens-may-be-open-to-all.md)
+- [A minor island told the neighbours' headroom](security/minor-island-tells-the-neighbours-headroom.md)
 - [A named token waited twice for its 503](security/named-token-waits-twice-for-its-503.md)
 - [A neighbour answered a study beyond the bound](security/neighbour-answers-a-study-beyond-the-bound.md)
 - [New replicas' certificates were never extended](security/new-replicas-certificates-are-never-extended.md)
@@ -757,6 +759,7 @@
 - [No certificate can be issued while a new authority awaits adoption](security/no-certificate-during-a-change-of-authority.md)
 - [An image from before a growth took a withdrawn token](security/old-image-of-a-grown-center-takes-a-withdrawn-token.md)
 - [Old tokens worked until a restart](security/old-tokens-work-until-a-restart.md)
+- [A conductance on an open tie lifted the bound on the slack](security/open-tie-lifts-the-slack-bound.md)
 - [An outage after switching had no bound](security/outage-after-switching-has-no-bound.md)
 - [A padded call hid from the audit log](security/padded-call-hides-from-the-audit-log.md)
 - [A neighbour can read off a private limit on a tie](security/private-tie-limit-is-read-off.md)
@@ -960,6 +963,7 @@
 - [Alarms that were read during an amendment were all new](studies/amendment-makes-standing-alarms-new.md)
 - [An estimate forgot what fed a pocket](studies/an-estimate-forgot-what-fed-a-pocket.md)
 - [An estimate lit a dark pocket](studies/an-estimate-lit-a-dark-pocket.md)
+- [An accepted study vanished](studies/confirmed-study-vanishes.md)
 - [A study that corrected a refused snapshot failed as unbalanced](studies/correction-study-fails-as-unbalanced.md)
 - [A forecast that every replica had dropped gave no reason](studies/dropped-forecast-has-no-reason.md)
 - [The ends of studies are never removed](studies/ends-of-studies-are-never-removed.md)
@@ -973,7 +977,9 @@
 - [Sound studies failed beside a neighbour on 0.7.0](studies/old-neighbour-gets-sound-studies-refused.md)
 - [A minority's partial cuts made studies late](studies/partial-cuts-make-studies-late.md)
 - [A plan that set off a scheme was called a cure](studies/plan-sets-off-a-scheme.md)
+- [A relief in another model crashed the center's replicas](studies/relief-across-models-crashes-the-center.md)
 - [A forecast's own second try was called overtaken](studies/repeated-forecast-is-called-overtaken.md)
+- [One shared study had other results at other centers](studies/shared-study-differs-between-centers.md)
 - [A study credited its changes with what an amendment did](studies/study-after-an-amendment-clears-violations.md)
 - [A study closes a breaker in vain](studies/study-closes-a-breaker-in-vain.md): In CGMES and IIDM, devices behind an open breaker are imported as out of service. A study that closes the breaker leaves them off, and does not say so.
 - [A study judged changes by the curve](studies/study-judges-changes-by-the-curve-and-not-the-snapshot.md)

@@ -177,6 +177,7 @@
 - [A long absence](snapshots/a-long-absence.md): What can an estimate still know of a center that has been away for an hour?
 - [A plan by trials](snapshots/a-plan-by-trials.md): How is a redispatch found that a real AC solve confirms, in a few round trips?
 - [A snapshot's critical path](snapshots/a-snapshots-critical-path.md): What is the floor across a wide area, and which queues stood in its way?
+- [A span in place of a censor](snapshots/a-span-in-place-of-a-censor.md): How can a study move the shared slack, and yet not list a neighbour's units?
 - [A study is a job](snapshots/a-study-is-a-job.md): How does a solve that is never published run beside the live ones?
 - [An estimate, whatever troubles a member](snapshots/an-estimate-whatever-troubles-a-member.md): When does an estimate start, whom does it do without, and why does a lone submitter still start the deadline?
 - [Between the base case and the outages](snapshots/between-the-base-case-and-the-outages.md): Who reduces the boundary system, on how many threads, and how do large equivalents travel?

@@ -7,6 +7,7 @@
 #include "round/suspects.hpp"
 #include "solver/islands/shared_pockets.hpp"
 #include "solver/relief/factors.hpp"
+#include "study/end_register.hpp"
 #include "study/last_equivalents.hpp"
 #include "study/last_solution.hpp"
 #include "study/stand_in.hpp"
@@ -23,12 +24,6 @@ constexpr int attempts_in_step = 3;
 constexpr int most_unknown_named = 5;
 /// A center that takes so long to join is asked whether its replicas hear each other.
 constexpr Duration slow_to_join = std::chrono::milliseconds(500);
-
-peer::Stamp fresh_stamp(Runtime& runtime) {
-  peer::Stamp stamp;
-  stamp.set_attempt(runtime.random() | 1);  // Calls between siblings have none.
-  return stamp;
-}
 
 bool has_no_failure(const Delegates::Responses& responses) {
   return std::ranges::all_of(responses | std::views::values, [](const auto& response) {
@@ -57,6 +52,12 @@ std::set<CenterId> former_neighbours(const solver::PerCenter<peer::Outline>& out
 }
 
 }  // namespace
+
+peer::Stamp fresh_stamp(Runtime& runtime) {
+  peer::Stamp stamp;
+  stamp.set_attempt(runtime.random() | 1);  // Calls between siblings have none.
+  return stamp;
+}
 
 center::StudyOutcome failed(peer::StudyFailure failure, const std::set<CenterId>& centers) {
   center::StudyOutcome outcome;
@@ -505,7 +506,9 @@ void Conductor::deliver(center::StudyOutcome outcome) {
   if (enter(State::sharing) == nullptr) {
     return;
   }
+  outcome.set_tag(drawn_tag(runtime_));
   peer::SharedStudy shared;
+  shared.set_tag(outcome.tag());
   shared.set_title(order_->title());
   if (order_->has_with()) {
     shared.set_with(order_->with());

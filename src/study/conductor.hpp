@@ -12,6 +12,7 @@
 
 namespace tieline::study {
 
+peer::Stamp fresh_stamp(Runtime& runtime);
 center::StudyOutcome failed(peer::StudyFailure failure, const std::set<CenterId>& centers = {});
 
 /// One attempt at a study, at a replica of the center that asked for it. It finds a delegate in every center that is

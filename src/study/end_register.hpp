@@ -14,6 +14,10 @@ namespace tieline::study {
 /// Names one of the outcomes that replicas have proposed for a study. It is drawn at random, and never zero.
 using EndTag = std::uint64_t;
 
+inline EndTag drawn_tag(Runtime& runtime) {
+  return runtime.random() | 1;
+}
+
 /// Chooses one end for each study, for good. It keeps only the tag, and the outcomes stay in memory.
 ///
 /// This is Paxos on two notes of the store, which sees to restarts and lost disks. One has the highest ballot. The

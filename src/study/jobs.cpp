@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "study/sharing.hpp"
+
 namespace tieline::study {
 namespace {
 
@@ -33,12 +35,6 @@ auto place(const center::StudyOrder& order) {
   return std::tuple(rank_of(order), order.id(), order.home());
 }
 
-void run_all(std::vector<Task>& tasks) {
-  for (const Task& task : std::exchange(tasks, {})) {
-    task();
-  }
-}
-
 }  // namespace
 
 Jobs::Job* Jobs::job_of(StudyId id) {
@@ -53,7 +49,13 @@ Study Jobs::study(StudyId id) {
 
 bool Jobs::is_overdue(StudyId id) {
   const Job* job = job_of(id);
-  return job != nullptr && runtime_.now() >= job->deadline;
+  return job != nullptr && !job->study.order->has_asker() && runtime_.now() >= job->deadline;
+}
+
+bool Jobs::is_about_to_end(StudyId id) {
+  const Job* job = job_of(id);
+  return job != nullptr && job->study.order->has_asker() && !job->study.outcome &&
+         runtime_.now() < job->heard_at + end_heard_within;
 }
 
 // Any replica may order an automatic study, at any time after the submission.
@@ -71,6 +73,7 @@ Jobs::Job& Jobs::add(const center::StudyOrder& order) {
   const auto next = std::ranges::find_if(jobs_, [&](const Job& job) { return place(*job.study.order) > place(order); });
   Job& job = *jobs_.insert(
       next, Job{.study = {dated(order)}, .deadline = runtime_.now() + bounded_deadline(order.deadline_ms())});
+  job.heard_at = runtime_.now();
   if (ends_.is_written(job.study.id())) {
     job.end_written_at = runtime_.now();
   }
@@ -83,6 +86,10 @@ Jobs::Job& Jobs::adopt(const center::StudyOrder& order, std::uint32_t source) {
       known->study.order = dated(order);
       jobs_.sort(
           [](const Job& left, const Job& right) { return place(*left.study.order) < place(*right.study.order); });
+    }
+    if (known->state == State::recalled) {
+      known->state = State::following;
+      call_for_outcome(*known, source);
     }
     return *known;
   }
@@ -103,6 +110,38 @@ void Jobs::call_for_outcome(Job& job, std::uint32_t source) {
   host_.wake();
 }
 
+void Jobs::recall(const center::StudyOrder& order) {
+  const StudyId id{order.id()};
+  if (knows(id) ? !is_pending(id) : ends_.is_written(id)) {
+    saved_.drop(id);
+  } else if (!knows(id)) {
+    Job& job = add(order);
+    job.state = State::recalled;
+    job.call_scope = std::make_unique<Scope>(runtime_);
+    interrupt_unless_a_sibling_knows(job);
+    host_.wake();
+  }
+}
+
+// It is not begun again, since it may be what ended them all.
+void Jobs::interrupt_unless_a_sibling_knows(Job& job) {
+  center::SiblingStudyRequest request;
+  request.set_find_order(job.study.order->id());
+  ask_siblings(host_, *job.call_scope, request, [this, &job](const std::vector<Result>& replies) {
+    if (job.state != State::recalled) {
+      return;
+    }
+    if (std::ranges::any_of(replies, [](const Result& reply) { return !reply->study().listed().empty(); })) {
+      learn(replies);
+    } else if (is_majority(replies.size()) && context_.store.ready()) {
+      host_.outbox.count("study_forgotten");
+      propose(job.study.id(), share(failed(peer::STUDY_FAILURE_INTERRUPTED)));
+    } else {
+      job.call_scope->after(first_pause + next_pause(job), [this, &job] { interrupt_unless_a_sibling_knows(job); });
+    }
+  });
+}
+
 center::StudyOrder Jobs::as_newest(center::StudyOrder order) const {
   order.set_home(host_.self.index);
   order.set_asked_at_us(microseconds_of(runtime_.wall_time()));
@@ -112,9 +151,16 @@ center::StudyOrder Jobs::as_newest(center::StudyOrder order) const {
 
 void Jobs::start(center::StudyOrder order, std::function<void(bool)> done) {
   center::SiblingStudyRequest request;
-  *request.mutable_keep_order() = *adopt(as_newest(std::move(order)), host_.self.index).study.order;
-  const auto confirm = [this, done = std::move(done)](const std::vector<Result>& replies) {
-    done(is_majority(replies.size()));
+  const Study study = adopt(as_newest(std::move(order)), host_.self.index).study;
+  *request.mutable_keep_order() = *study.order;
+  const auto is_saved = std::make_shared<Later<bool>>();
+  if (study.order->automatic() || study.outcome) {
+    is_saved->set(share(true));
+  } else {
+    saved_.save(*study.order, [is_saved](bool by_majority) { is_saved->set(share(by_majority)); });
+  }
+  const auto confirm = [this, is_saved, done = std::move(done)](const std::vector<Result>& replies) {
+    is_saved->when([done, is_held = is_majority(replies.size())](const auto& saved) { done(is_held && *saved); });
   };
   // A distant sibling is waited for no more than a paused one.
   const auto is_enough = [this](const std::vector<Result>& replies) {
@@ -140,22 +186,27 @@ void Jobs::collect_from(Participant& participant, const peer::Stamp& stamp, cent
   }
 }
 
-void Jobs::receive(center::StudyOrder order, Outcome outcome, Task kept) {
+void Jobs::receive(center::StudyOrder order, const Outcome& outcome, const Task& kept) {
   const StudyId id{order.id()};
-  Job& job = knows(id) ? *job_of(id) : add(as_newest(std::move(order)));
+  Job& job = knows(id) ? *job_of(id) : adopt(as_newest(std::move(order)), host_.self.index);
   if (job.state == State::finished) {
     kept();
     return;
   }
   host_.outbox.count("study_received");
-  job.awaiting_spread.push_back(std::move(kept));
-  propose(id, std::move(outcome));
+  job.heard_at = runtime_.now();
+  job.proposals[outcome->tag()] = outcome;
+  if (!job.receiving_scope) {
+    job.receiving_scope = std::make_unique<Scope>(runtime_);
+  }
+  spread_proposal(job, *job.receiving_scope, outcome, kept);
   host_.wake();
 }
 
 void Jobs::learn(const std::vector<Result>& replies) {
   const auto best = std::ranges::max_element(replies, {}, [](const Result& reply) {
-    return std::tuple(reply->study().chosen() != 0, reply->study().has_outcome(), reply->study().has_order());
+    const center::SiblingStudyResponse& told = reply->study();
+    return std::tuple(told.chosen() != 0, told.has_outcome(), told.listed_size(), told.has_order());
   });
   if (best == replies.end() || !(*best)->study().has_order()) {
     return;
@@ -205,7 +256,7 @@ bool Jobs::has_room() const {
   int count = 0;
   std::size_t bytes = 0;
   for (const Job& job : jobs_) {
-    if (job.state != State::finished && !context_.is_in_doubt(job.study)) {
+    if (job.state != State::finished && !job.study.order->has_asker() && !context_.is_in_doubt(job.study)) {
       ++count;
       bytes += job.study.order->changes().size();
     }
@@ -232,6 +283,7 @@ void Jobs::serve(const Duty& duty) {
     Job& job = adopt(request.keep_order(), request.keep_order().home());
     if (request.has_proposed() && !job.study.outcome) {
       job.proposed_at = job.proposals.empty() ? runtime_.now() : job.proposed_at;
+      job.heard_at = runtime_.now();
       job.proposals[request.proposed().tag()] = share(request.proposed());
       response.set_holds_proposed(true);
     }
@@ -259,7 +311,9 @@ center::ListedStudy Jobs::listing_of(const Job& job) const {
 void Jobs::describe(const Job& job, const center::SiblingStudyRequest& request,
                     center::SiblingStudyResponse& response) {
   *response.mutable_order() = *job.study.order;
-  *response.add_listed() = listing_of(job);
+  if (job.state != State::recalled) {
+    *response.add_listed() = listing_of(job);
+  }
   response.set_conducts((job.state == State::queued || job.state == State::conducting || job.state == State::ending) &&
                         !host_.liveness.isolated());
   response.set_is_done(job.study.is_done());
@@ -306,9 +360,13 @@ void Jobs::conduct_queued() {
   for (Job& job : jobs_) {
     // An advisory study is the control room's only assessment, and there is one in a cycle.
     int& of_its_kind = conducted[job.study.order->all_outages()];
-    if (job.state == State::queued && !job.study.order->has_asker() && !job.end_written_at &&
-        runtime_.now() >= job.not_before && runtime_.now() < job.deadline &&
-        (job.study.order->automatic() ? !is_unsettled() : of_its_kind < most_conducted)) {
+    if (job.state != State::queued || job.end_written_at || runtime_.now() < job.not_before) {
+      continue;
+    }
+    if (job.study.order->has_asker()) {
+      ask_for_end(job);
+    } else if (runtime_.now() < job.deadline &&
+               (job.study.order->automatic() ? !is_unsettled() : of_its_kind < most_conducted)) {
       ++of_its_kind;
       conduct(job);
     }
@@ -330,6 +388,25 @@ void Jobs::conduct(Job& job) {
                            .busy = [this, &job] { queue_again(job, {}); }};
   job.conductor = std::make_unique<Conductor>(context_, runtime_, job.study.order, job.deadline, job.lost_attempts,
                                               std::move(events));
+}
+
+// Nobody holds results under a tag that is drawn here, so the study is then gone.
+void Jobs::ask_for_end(Job& job) {
+  job.state = State::asking;
+  job.ending_scope = std::make_unique<Scope>(runtime_);
+  const auto take = [this, &job](const Result& result) {
+    const peer::StudyEnd& end = result->common().study().ended();
+    if (end.failure() == peer::STUDY_FAILURE_NONE) {
+      begin_ending(job);
+      choose_end(job, end.tag() != 0 ? end.tag() : drawn_tag(runtime_));
+    } else {
+      propose(job.study.id(), share(failure_in(end)));
+    }
+  };
+  Calls::Call call{
+      .center = CenterId{job.study.order->asker()}, .done = take, .lost = [this, &job] { queue_again(job, {}); }};
+  call.request.mutable_common()->mutable_study()->set_end_of(job.study.order->id());
+  host_.calls.start(*job.ending_scope, fresh_stamp(runtime_), std::move(call));
 }
 
 void Jobs::fail_unless_a_sibling_conducts(Job& job, Outcome failure) {
@@ -411,42 +488,41 @@ void Jobs::propose(StudyId id, Outcome outcome) {
   }
   begin_ending(*job);
   if (!outcome) {
-    choose_end(*job, nullptr);
+    choose_end(*job, std::nullopt);
     return;
   }
   if (outcome->tag() == 0) {
     center::StudyOutcome own = *outcome;
-    own.set_tag(runtime_.random() | 1);
+    own.set_tag(drawn_tag(runtime_));
     outcome = share(std::move(own));
   }
   job->proposals[outcome->tag()] = outcome;
-  spread_proposal(*job, outcome);
+  spread_proposal(*job, *job->ending_scope, outcome, [this, job, tag = outcome->tag()] { choose_end(*job, tag); });
 }
 
-void Jobs::spread_proposal(Job& job, const Outcome& outcome) {
+void Jobs::spread_proposal(Job& job, const Scope& scope, const Outcome& outcome, const Task& done) {
   center::SiblingStudyRequest request;
   *request.mutable_keep_order() = *job.study.order;
   *request.mutable_proposed() = *outcome;
   const auto is_spread = [this](const std::vector<Result>& replies) { return is_majority(replies.size()); };
-  const auto go_on = [this, &job, outcome, is_spread](const std::vector<Result>& replies) {
+  const auto go_on = [=, this, &job, &scope](const std::vector<Result>& replies) {
     for (const Result& reply : replies) {
       if (reply->study().holds_proposed()) {
         job.holders.emplace(reply.from(), outcome->tag());
       }
     }
     if (is_spread(replies)) {
-      run_all(job.awaiting_spread);
-      choose_end(job, outcome);
+      done();
     } else {
-      job.ending_scope->after(next_pause(job), [this, &job, outcome] { spread_proposal(job, outcome); });
+      scope.after(next_pause(job), [=, this, &job, &scope] { spread_proposal(job, scope, outcome, done); });
     }
   };
-  ask_siblings(host_, *job.ending_scope, request, go_on, is_spread);
+  ask_siblings(host_, scope, request, go_on, is_spread);
 }
 
 // A sibling that came between is given the time to finish.
-void Jobs::choose_end(Job& job, const Outcome& outcome) {
-  const auto go_on = [this, &job, outcome, began_at = runtime_.now()](std::optional<EndTag> chosen) {
+void Jobs::choose_end(Job& job, std::optional<EndTag> proposal) {
+  const auto go_on = [this, &job, proposal, began_at = runtime_.now()](std::optional<EndTag> chosen) {
     if (chosen) {
       conclude(job, *chosen);
       return;
@@ -460,9 +536,9 @@ void Jobs::choose_end(Job& job, const Outcome& outcome) {
     // Without the ledger a write takes seconds, and two siblings with equal pauses would undo each other for ever.
     const Duration span = std::min<Duration>(3 * (runtime_.now() - began_at), 10 * end_told_within);
     const Duration pause = span + static_cast<int>(runtime_.random() % 3) * span + next_pause(job);
-    job.ending_scope->after(pause, [this, &job, outcome] { choose_end(job, outcome); });
+    job.ending_scope->after(pause, [this, &job, proposal] { choose_end(job, proposal); });
   };
-  ends_.choose(*job.ending_scope, job.study.order, outcome ? std::optional(outcome->tag()) : std::nullopt, go_on);
+  ends_.choose(*job.ending_scope, job.study.order, proposal, go_on);
 }
 
 void Jobs::conclude(Job& job, EndTag chosen) {
@@ -494,6 +570,7 @@ void Jobs::finish(Job& job, EndTag chosen, Outcome outcome) {
   job.proposals.clear();
   job.call_scope.reset();
   job.ending_scope.reset();
+  job.receiving_scope.reset();
   if (job.conductor) {
     job.conductor->end();
   }
@@ -501,8 +578,8 @@ void Jobs::finish(Job& job, EndTag chosen, Outcome outcome) {
     give_outcome(job, chosen, duty);
   }
   job.holders.clear();
-  run_all(job.awaiting_spread);
   scope_.after({}, [this, study = job.study] {
+    saved_.drop(study.id());
     context_.finished(study);
     tick();
     forget_oldest();
@@ -545,6 +622,11 @@ void Jobs::tick() {
     if (job.end_written_at) {
       if (job.state == State::queued || runtime_.now() - *job.end_written_at >= end_told_within) {
         propose(job.study.id(), nullptr);
+      }
+    } else if (job.study.order->has_asker()) {
+      if (job.state < State::ending && runtime_.now() >= job.deadline + longest_deadline) {
+        begin_ending(job);
+        choose_end(job, drawn_tag(runtime_));  // The asker has not been heard of since.
       }
     } else if (!job.proposals.empty() &&
                runtime_.now() >= std::min(job.proposed_at + end_told_within, job.deadline + turn)) {

@@ -10,6 +10,7 @@
 
 #include "study/conductor.hpp"
 #include "study/end_register.hpp"
+#include "study/saved_orders.hpp"
 
 namespace tieline::study {
 
@@ -18,21 +19,25 @@ namespace tieline::study {
 ///
 /// Siblings that are parted or have restarted may each come to an outcome. That is only a proposal, until the register
 /// has chosen one as the end. A majority holds it before then, so that the end outlasts its author.
+///
+/// Of another center's study, each attempt's results are such a proposal. Only that center says which is the end.
 class Jobs {
  public:
   using FindParticipant = std::function<Participant*(const peer::Stamp&)>;
 
   Jobs(const Context& context, Runtime& runtime, EndRegister& ends, FindParticipant participant)
-      : context_(context), runtime_(runtime), ends_(ends), participant_(std::move(participant)) {}
+      : context_(context), runtime_(runtime), ends_(ends), participant_(std::move(participant)) {
+    saved_.watch([this](const center::StudyOrder& order) { recall(order); });
+  }
 
-  /// `done` is called once the siblings in reach have the order, and told whether that makes a majority.
+  /// `done` is called once the siblings in reach have the order, and told whether a majority has saved it.
   void start(center::StudyOrder order, std::function<void(bool)> done);
   /// The same for another center's automatic study, whose results `participant` gets. This replica conducts the study
   /// only if that comes to nothing.
   void collect_from(Participant& participant, const peer::Stamp& stamp, center::StudyOrder order);
-  /// This center's results of a study that another has shared. No replica here ever conducts it: the asker tries again
-  /// until `kept` is called, which is once a majority holds them.
-  void receive(center::StudyOrder order, Outcome outcome, Task kept);
+  /// This center's results of an attempt at a study that another shares, under that attempt's tag. `kept` is called
+  /// once a majority holds them.
+  void receive(center::StudyOrder order, const Outcome& outcome, const Task& kept);
   /// The siblings' replies to a request to find one study.
   void learn(const std::vector<Result>& replies);
   /// Takes over a sibling's earlier deadline. True if it has more to tell.
@@ -44,6 +49,8 @@ class Jobs {
   [[nodiscard]] Study study(StudyId id);
   [[nodiscard]] bool is_pending(StudyId id) { return knows(id) && !study(id).outcome; }
   [[nodiscard]] bool is_overdue(StudyId id);
+  /// It is pending and has only just been shared, so its asker may be telling its clients the end already.
+  [[nodiscard]] bool is_about_to_end(StudyId id);
   [[nodiscard]] std::vector<Study> newest_first() const;
   [[nodiscard]] bool knows(StudyId id) { return job_of(id) != nullptr; }
   [[nodiscard]] bool has_unfinished() const;
@@ -59,10 +66,12 @@ class Jobs {
 
  private:
   enum class State : std::uint8_t {
+    recalled,    ///< Only its disk had the order. It asks whether a sibling still has it in memory.
     following,   ///< A sibling is to give the outcome.
     collecting,  ///< Another center conducts it.
     queued,      ///< This replica is to conduct it.
     conducting,
+    asking,   ///< It waits for the center that has shared it to tell the end.
     cut_off,  ///< It has lost a center, and asks whether a sibling does better.
     ending,   ///< It has the register choose the end, or fetches the outcome that was chosen.
     finished,
@@ -75,6 +84,7 @@ class Jobs {
     Instant not_before = Instant::min();
     std::optional<Instant> end_written_at;
     Instant proposed_at;  ///< The first time, by a sibling.
+    Instant heard_at;     ///< Of the order, or last of a proposal.
     std::map<EndTag, Outcome> proposals;
     std::set<std::pair<ReplicaId, EndTag>> holders;  ///< Of this replica's proposal.
     int attempts = 0;
@@ -82,10 +92,10 @@ class Jobs {
     int unexplained_losses = 0;
     peer::Stamp collected_under;
     std::vector<Duty> followers;
-    std::vector<Task> awaiting_spread;
     std::unique_ptr<Conductor> conductor;
     std::unique_ptr<Scope> call_scope;
     std::unique_ptr<Scope> ending_scope;
+    std::unique_ptr<Scope> receiving_scope;
   };
 
   [[nodiscard]] Job* job_of(StudyId id);
@@ -95,6 +105,9 @@ class Jobs {
   /// Unless it is known. `source` is the replica to call for its outcome.
   Job& adopt(const center::StudyOrder& order, std::uint32_t source);
   void call_for_outcome(Job& job, std::uint32_t source);
+  void recall(const center::StudyOrder& order);
+  void interrupt_unless_a_sibling_knows(Job& job);
+  void ask_for_end(Job& job);
   void fail_unless_a_sibling_conducts(Job& job, Outcome failure);
   [[nodiscard]] bool is_majority(std::size_t siblings) const { return siblings + 1 >= host_.center().majority(); }
   void conduct_queued();
@@ -106,8 +119,9 @@ class Jobs {
   /// With a null outcome it only finds out which end is chosen.
   void propose(StudyId id, Outcome outcome);
   void begin_ending(Job& job);
-  void spread_proposal(Job& job, const Outcome& outcome);
-  void choose_end(Job& job, const Outcome& outcome);
+  /// Calls `done` once a majority holds it.
+  void spread_proposal(Job& job, const Scope& scope, const Outcome& outcome, const Task& done);
+  void choose_end(Job& job, std::optional<EndTag> proposal);
   [[nodiscard]] Duration next_pause(Job& job);
   void conclude(Job& job, EndTag chosen);
   /// With a null outcome the study is gone.
@@ -121,6 +135,7 @@ class Jobs {
   round::SolveHost& host_ = context_.host;
   Runtime& runtime_;
   EndRegister& ends_;
+  SavedOrders saved_{host_.runtime, context_.store};
   FindParticipant participant_;
   std::uint64_t forgotten_up_to_rank_ = 0;
   std::list<Job> jobs_;  ///< Oldest first.

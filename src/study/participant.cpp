@@ -632,6 +632,7 @@ void Participant::keep_shared(const Duty& duty) {
     state_ = State::sharing;
     const peer::SharedStudy& shared = duty->common().study().share();
     center::StudyOutcome outcome = *held;
+    outcome.set_tag(shared.tag());
     if (shared.has_multipliers()) {
       *outcome.mutable_relief()->mutable_multipliers() = shared.multipliers();
     }

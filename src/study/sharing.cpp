@@ -56,4 +56,24 @@ center::StudyOrder received_order(CenterId asker, const peer::JoinStudy& join, c
   return order;
 }
 
+peer::StudyEnd end_of(const Study& study) {
+  peer::StudyEnd end;
+  if (study.outcome && study.order->has_title() && !study.order->has_asker()) {
+    end.set_tag(study.outcome->tag());
+    end.set_failure(study.outcome->failure());
+    end.set_base_case_refusal(study.outcome->base_case_refusal());
+    *end.mutable_failed_at() = study.outcome->failed_at();
+  }
+  return end;
+}
+
+center::StudyOutcome failure_in(const peer::StudyEnd& end) {
+  center::StudyOutcome outcome;
+  outcome.set_tag(end.tag());
+  outcome.set_failure(end.failure());
+  outcome.set_base_case_refusal(end.base_case_refusal());
+  *outcome.mutable_failed_at() = end.failed_at();
+  return outcome;
+}
+
 }  // namespace tieline::study

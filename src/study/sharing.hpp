@@ -1,8 +1,9 @@
 #pragma once
 
-// In a shared study every delegate collects its own center's results, and holds them. They are nobody's until the
-// asker has judged the slack, and has said what must be withheld. Then each becomes a study of that center, with the
-// asker's ID and none of its changes.
+// In a shared study every delegate collects its own center's results, and holds them. Once the attempt is done,
+// each becomes a pending study of that center, with the asker's ID and none of its changes. An attempt may still be
+// lost after that, and the next may have other forecasts. So a center shows its results only once the asker has chosen
+// that attempt as the end.
 //
 // A study `with` a shared one names the studies whose changes lie beneath its own. Each center finds its own among
 // them in its list, so changes never cross.
@@ -27,5 +28,9 @@ void find_own_layers(const Context& context, const Scope& scope, const peer::Joi
 /// Under which a center keeps its `results` of another's study.
 center::StudyOrder received_order(CenterId asker, const peer::JoinStudy& join, const peer::SharedStudy& shared,
                                   const center::StudyOutcome& results);
+
+/// What the others are told of a study that has ended, or that its asker does not know.
+peer::StudyEnd end_of(const Study& study);
+center::StudyOutcome failure_in(const peer::StudyEnd& end);
 
 }  // namespace tieline::study

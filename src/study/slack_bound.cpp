@@ -107,18 +107,20 @@ SlackBound::SlackBound(const LastSolution& solution, const solver::ChosenOutages
                        const Inputs& studied) {
   const Shown shown = shown_by(solution, outages, studied.solver->center());
   const OwnNetwork network(studied);
-  // What this center itself has left to the slack since then, as if every center were as large.
-  SlackSpan own;
-  if (const double weight_mw = network.tied_weight_mw(); shown.surplus_mw && weight_mw > 0) {
-    own.add((shown.scheduled_surplus_mw - OwnNetwork(stated).tied_surplus_mw(0)) / weight_mw /
-            solution.record.areas_size());
-  }
-  const auto around = [&, plain = plain_span(network.grid())](const SlackSpan& seen) {
+  // What this center itself has left to the slack since then, as a share of its own units.
+  const double weight_mw = network.tied_weight_mw();
+  const double left = shown.surplus_mw && weight_mw > 0
+                          ? (shown.scheduled_surplus_mw - OwnNetwork(stated).tied_surplus_mw(0)) / weight_mw
+                          : 0;
+  const auto around = [&, plain = plain_span(network.grid())](const SlackSpan& seen, int sharing) {
+    SlackSpan own;
+    own.add(left / std::max(sharing, 1));
     return SlackSpan{std::min(seen.least + own.least - widest_slack_move, plain.least),
                      std::max(seen.most + own.most + widest_slack_move, plain.most)};
   };
-  base_case_ = around(shown.base_case);
-  outages_ = around(shown.outages);
+  // It does not know the others' units. So it takes every center to be as large, and an outage to take one at most.
+  base_case_ = around(shown.base_case, solution.record.areas_size());
+  outages_ = around(shown.outages, solution.record.areas_size() - 1);
   needs_whole_headroom_ = shown.has_shortfall;
   is_apart_ = network.buses_apart();
   published_surplus_mw_ = shown.surplus_mw;

@@ -10,6 +10,7 @@
 #include "study/last_equivalents.hpp"
 #include "study/lookup.hpp"
 #include "study/rate_limit.hpp"
+#include "study/sharing.hpp"
 #include "study/yielding_runtime.hpp"
 
 namespace tieline::study {
@@ -19,6 +20,9 @@ namespace {
 constexpr std::size_t most_participants = 8;
 constexpr std::size_t most_left_attempts = 1024;
 constexpr Duration pause_without_majority = std::chrono::milliseconds(250);
+/// The other center then asks again, and a sibling.
+constexpr Duration end_awaited_for = std::chrono::seconds(5);
+constexpr Duration pause_for_an_end = std::chrono::milliseconds(10);
 constexpr Duration advisory_review_period = std::chrono::milliseconds(100);
 constexpr int reviewed_in_a_period = 256;
 
@@ -113,7 +117,9 @@ class ReplicaStudies final : public Studies {
     lookup_.find(id, [this, id, until, done = std::move(done)](const Study& study, bool all_answered) {
       const Task look_again = [this, id, until, done] { find(id, until - runtime_.now(), done); };
       const Duration left = until - runtime_.now();
-      if (study.outcome || !jobs_.knows(id) || left <= Duration()) {
+      if (left <= Duration() && study.order && jobs_.is_about_to_end(id)) {
+        await_ends({id}, look_again);
+      } else if (study.outcome || !jobs_.knows(id) || left <= Duration()) {
         done(study, all_answered);
       } else if (!study.order) {
         scope_.after(pause_without_majority, look_again);
@@ -129,7 +135,18 @@ class ReplicaStudies final : public Studies {
     });
   }
 
-  void list(std::function<void(std::optional<std::vector<Study>>)> done) override { lookup_.list(done); }
+  void list(std::function<void(std::optional<std::vector<Study>>)> done) override {
+    lookup_.list([this, done = std::move(done)](std::optional<std::vector<Study>> all) {
+      std::vector<StudyId> ending;
+      for (const Study& study : all ? std::span<const Study>(*all) : std::span<const Study>()) {
+        if (!study.outcome && jobs_.is_about_to_end(study.id())) {
+          ending.push_back(study.id());
+        }
+      }
+      ending.empty() ? done(std::move(all)) : await_ends(ending, [this, done] { lookup_.list(done); });
+    });
+  }
+
   [[nodiscard]] std::vector<Study> newest_first() const override { return jobs_.newest_first(); }
 
   void set_forecast(WallTime time, std::string rows, Turn turn, std::function<void(Kept)> done) override {
@@ -183,9 +200,15 @@ class ReplicaStudies final : public Studies {
               tell_readers(study);
             },
         .find = [this](StudyId id, const Lookup::Found& done) { lookup_.find(id, done); },
-        .receive = [this](center::StudyOrder order, Outcome outcome,
-                          Task kept) { jobs_.receive(std::move(order), std::move(outcome), std::move(kept)); },
+        .receive = [this](center::StudyOrder order, const Outcome& outcome,
+                          const Task& kept) { jobs_.receive(std::move(order), outcome, kept); },
         .missed = [this] { lookup_.catch_up_soon(); }};
+  }
+
+  void await_ends(const std::vector<StudyId>& ids, const Task& done) {
+    std::ranges::any_of(ids, [this](StudyId id) { return jobs_.is_about_to_end(id); })
+        ? scope_.after(pause_for_an_end, [this, ids, done] { await_ends(ids, done); })
+        : done();
   }
 
   void tell_readers(const Study& study) {
@@ -222,6 +245,8 @@ class ReplicaStudies final : public Studies {
     const peer::StudyRequest& request = duty->common().study();
     if (request.has_join()) {
       join(duty, stamp);
+    } else if (request.has_end_of()) {
+      serve_end(duty);
     } else if (request.has_last_equivalent()) {
       serve_last_equivalent(duty);
     } else if (Conductor* conductor = request.has_end() ? jobs_.conductor_of(stamp) : nullptr) {
@@ -261,6 +286,19 @@ class ReplicaStudies final : public Studies {
       }
       host_.wake();
     }
+  }
+
+  void serve_end(const Duty& duty) {
+    find(StudyId{duty->common().study().end_of()}, end_awaited_for,
+         [this, duty](const Study& study, bool all_answered) {
+           if (study.outcome || (!study.order && all_answered)) {
+             peer::StudyResponse response;
+             *response.mutable_ended() = end_of(study);
+             respond(host_, duty, std::move(response));
+           } else {
+             host_.outbox.decline(duty.received(), peer::DECLINE_REASON_LOST);
+           }
+         });
   }
 
   void serve_last_equivalent(const Duty& duty) {

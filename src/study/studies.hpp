@@ -4,6 +4,7 @@
 //
 //   Jobs              this center's studies, which its replicas share
 //   EndRegister       chooses the one end of each
+//   SavedOrders       keeps those that clients were promised, until they have one
 //   Lookup            gives them to clients alike at every replica
 //   Conductor         one attempt at one of them: it finds the delegates and solves the base case
 //   Participant       a delegate's part in an attempt of any center

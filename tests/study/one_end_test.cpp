@@ -106,6 +106,42 @@ TEST(OneEnd, ThatAllItsHoldersHaveForgottenIsNotReplacedByAnother) {
   }
 }
 
+TEST(OneEnd, ComesThoughAllThatKnewTheOrderHaveRestarted) {
+  for (const bool is_one_away : {false, true}) {
+    StudiedFederation federation;
+    federation.each_replica_of(second, &Machine::pause);
+    if (is_one_away) {
+      isolate(federation, last);
+    }
+    const StudyId id = federation.start(asker, of_all_outages(1));
+    ASSERT_NE(id, StudyId());
+    federation.each_replica_of(first, &Machine::crash);
+    federation.each_replica_of(first, &Machine::restart);
+    federation.world().heal();
+    federation.each_replica_of(second, &Machine::resume);
+    ASSERT_TRUE(federation.await_ready(60s));
+    for (const ReplicaId reader : {last, sibling, asker}) {
+      const Study study = federation.ended(reader, id);
+      ASSERT_TRUE(study.outcome);
+      EXPECT_EQ(end_of(study), end_of(federation.ended(asker, id)));
+      EXPECT_THAT(study.outcome->failure(),
+                  ::testing::AnyOf(peer::STUDY_FAILURE_INTERRUPTED, peer::STUDY_FAILURE_NONE));
+      EXPECT_THAT(listed(federation, reader), ElementsAre(id));
+    }
+  }
+}
+
+TEST(OneEnd, FreesTheRoomOfTheOrder) {
+  StudiedFederation federation;
+  federation.run(of_all_outages(1));
+  federation.world().run_for(5s);
+  for (const ReplicaId id : {asker, sibling, last}) {
+    const auto notes = federation.replica(id)->store().notes("study-order/", "study-order0", 2);
+    ASSERT_EQ(notes.size(), 1);
+    EXPECT_EQ(notes.front().second.value(), "");
+  }
+}
+
 TEST(OneEnd, ComesAtTheDeadlineThoughTheHomeHasRestarted) {
   StudiedFederation federation;
   federation.each_replica_of(second, &Machine::pause);

@@ -70,6 +70,16 @@ TEST(Relief, HasTheSamePlanWhicheverReplicaFailsAtAnyStep) {
   }
 }
 
+TEST(Relief, OfAnElementThatTheModelLacksFailsByName) {
+  StudiedFederation federation;
+  center::StudyOrder order = of_an_overloaded_tie(federation);
+  order.mutable_relieve()->set_element("1000000");
+  order.mutable_relieve()->set_position(1'000'000);
+  const Study study = federation.run(order);
+  ASSERT_TRUE(study.outcome);
+  EXPECT_EQ(study.outcome->failure(), peer::STUDY_FAILURE_UNKNOWN_ELEMENT);
+}
+
 TEST(Relief, WithoutAPlanSolvesNothingMoreAndLeavesNothingAtOthers) {
   StudiedFederation federation;
   center::StudyOrder order = of_an_overloaded_tie(federation);

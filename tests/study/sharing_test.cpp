@@ -31,7 +31,6 @@ void expect_same_ties(const peer::Assessment& actual, const peer::Assessment& ex
 
 /// Of the replicas that are not `away`.
 void expect_all_have(StudiedFederation& federation, const Study& study, std::optional<ReplicaId> away = {}) {
-  std::map<CenterId, std::set<std::uint64_t>> ends;
   for (const ReplicaId id : federation.membership().replicas()) {
     if (id == away) {
       continue;
@@ -41,10 +40,7 @@ void expect_all_have(StudiedFederation& federation, const Study& study, std::opt
     EXPECT_EQ(theirs.order->title(), "Step");
     EXPECT_NE(theirs.order->has_asker(), theirs.order->changes() == study.order->changes());
     expect_same_ties(assessment_of(theirs), assessment_of(study));
-    ends[id.center].insert(theirs.outcome->tag());
-  }
-  for (const auto& [center, tags] : ends) {
-    EXPECT_EQ(tags.size(), 1) << "a study has two ends";
+    EXPECT_EQ(theirs.outcome->tag(), study.outcome->tag()) << "a study has two ends";
   }
 }
 
@@ -94,6 +90,64 @@ TEST(SharedStudy, ReachesEveryCenterWhicheverReplicaFailsAtAnyStep) {
         expect_all_have(federation, study, struck);
       }
     }
+  }
+}
+
+/// Runs until the second center has confirmed its results, while the third has yet to get them.
+StudyId start_and_hand_round_in_part(StudiedFederation& federation, const center::StudyOrder& order) {
+  const auto is_struck = std::make_shared<bool>();
+  federation.on_first([](ReplicaId, ReplicaId to,
+                         const auto& message) { return to.center == third && message.request().study().has_share(); },
+                      [&federation, is_struck](ReplicaId, ReplicaId, const auto&) {
+                        federation.each_replica_of(third, &Machine::pause);
+                        *is_struck = true;
+                      });
+  const StudyId id = federation.start(asker, order);
+  EXPECT_TRUE(federation.world().run_until([&] { return *is_struck; }, 10s));
+  federation.world().run_for(200ms);
+  EXPECT_EQ(federation.counted("study_received"), 1);
+  return id;
+}
+
+TEST(SharedStudy, HasTheResultsOfTheAttemptThatItsAskerChose) {
+  StudiedFederation federation;
+  const WallTime time = federation.machine(asker).wall_time() + 2h;
+  center::StudyOrder order = shared_by(federation, first);
+  order.set_forecast_for_us(microseconds_of(time));
+  const StudyId id = start_and_hand_round_in_part(federation, order);
+  federation.set_forecast({second, 0}, time, 3);
+  federation.machine(asker).restart();
+  federation.each_replica_of(third, &Machine::resume);
+  const Study study = federation.ended({first, 1}, id);
+  ASSERT_TRUE(study.is_done());
+  EXPECT_EQ(study.outcome->inputs().forecasts_given_at_us().size(), 1);
+  ASSERT_TRUE(federation.await_ready(60s));
+  expect_all_have(federation, study);
+}
+
+TEST(SharedStudy, ThatFailsWhileItIsHandedRoundIsDoneNowhere) {
+  StudiedFederation federation;
+  const StudyId id = start_and_hand_round_in_part(federation, shared_by(federation, first));
+  const Study study = federation.ended(asker, id);
+  ASSERT_TRUE(study.has_failed());
+  federation.each_replica_of(third, &Machine::resume);
+  federation.world().run_for(5s);
+  for (const ReplicaId reader : federation.membership().replicas()) {
+    const Study theirs = federation.ended(reader, id);
+    ASSERT_TRUE(theirs.has_failed() || (!theirs.order && reader.center == third));
+    EXPECT_TRUE(!theirs.order || theirs.outcome->failure() == study.outcome->failure());
+  }
+}
+
+TEST(SharedStudy, IsDoneAtEveryReplicaAsSoonAsItsAskerSaysSo) {
+  for (const ReplicaId reader : {ReplicaId{second, 0}, {second, 1}, {third, 2}}) {
+    StudiedFederation federation;
+    const StudyId id = federation.run(shared_by(federation, first)).id();
+    std::optional<std::vector<Study>> listed;
+    federation.at(reader).list([&](auto all) { listed = std::move(all); });
+    EXPECT_TRUE(federation.await<Study>([&](const auto& done) { federation.at(reader).find(id, {}, done); }).is_done());
+    ASSERT_TRUE(federation.world().run_until([&] { return listed.has_value(); }, 10s));
+    EXPECT_THAT(listed.value(), ::testing::ElementsAre(::testing::Property(&Study::is_done, true)));
   }
 }
 

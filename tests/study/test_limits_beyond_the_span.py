@@ -9,6 +9,7 @@ from random import Random
 
 import pytest
 from deployment import Deployment
+from scene import rows_text
 from studying import HEADER, ask, outcome, put_forecast, tomorrow
 from tiny import Bus, Line, Network, Unit
 
@@ -17,8 +18,9 @@ from harness.federation import now
 
 FIRST, COUNT = map(int, os.environ.get("TIELINE_TWIN_STUDIES", "1,120").split(","))
 
-# The asker has buses 1 to 3. At each neighbour, the first unit is within an eighth of both its limits. The next two are the
-# secret, and the last, which shares no slack, makes up for them. No published outage moves the slack by a tenth.
+# The asker has buses 1 to 3. At each neighbour, the first unit is within an eighth of both its limits. The next two
+# are the secret, and the last, which shares no slack, makes up for them. No published outage moves the slack far.
+# The setpoints differ, or rounding would choose which end of a line is relieved.
 NETWORK = Network(
     [
         Bus(1, REFERENCE, pd=200),
@@ -28,22 +30,26 @@ NETWORK = Network(
         Bus(3, PV, pd=700),
         Bus(2, pd=20),
     ],
-    [Unit(1, 250, 600), Unit(1, 60, 200), Unit(2, 60, 100)]
-    + [Unit(bus, pg, pmax) for bus in (4, 5) for pg, pmax in ((90, 100), (200, 500), (150, 300), (260, 0))],
+    [Unit(1, 250, 600), Unit(1, 60, 200), Unit(2, 60, 100, vg=1.003)]
+    + [
+        Unit(bus, pg, pmax, vg=1 + bus / 1000)
+        for bus in (4, 5)
+        for pg, pmax in ((90, 100), (200, 500), (150, 300), (260, 0))
+    ],
     [
         Line(*ends, x=0.02, r=0.002, rate_c=150)
         for ends in ((1, 2), (1, 3), (2, 3), (1, 4), (3, 5), (4, 5), (4, 6), (4, 6))
     ],
     ["gen-2", "gen-3", "gen-4", "gen-8", *(f"branch-{line}" for line in range(1, 8))],
 )
-#: Of the same readings, once published and once refused.
-TWINS = {"published": (1, 2), "refused": (3, 4)}
+#: By the asker's load at bus 1. Only the first are published, since the others are measured too far apart.
+TWINS = {200: (1, 2), 1100: (3, 4), 30_000: (5, 6)}
 #: They name the study, or its snapshot's inputs.
 OWN_TO_EACH = {"study", "snapshot", "asked_at", "age_s", "inputs", "message", "measured_at", "forecast_given_at"}
 
 
-def neighbours_rows(first_unit, dice):
-    outputs = [dice.uniform(0.4, 0.75) * pmax for pmax in (500, 300)]
+def neighbours_rows(first_unit, loading, dice):
+    outputs = [(loading + dice.uniform(0, 0.1)) * pmax for pmax in (500, 300)]
     rows = [f"gen,{first_unit},pmin,80", f"gen,{first_unit + 3},pg,{610 - sum(outputs)}"]
     for unit, pg in enumerate(outputs, first_unit + 1):
         rows += [f"gen,{unit},pg,{pg}", f"gen,{unit},pmin,{dice.uniform(0, 0.4) * pg}"]
@@ -55,19 +61,16 @@ def asker(program, tmp_path_factory):
     folder = tmp_path_factory.mktemp("twins")
     federation = Deployment(program, NETWORK.write(folder / "study"), folder, "--replicas", 1)
     for replica in federation.replicas:
-        replica.set("studies_per_minute", 100_000)
+        replica.set("studies_per_minute", 10_000)
     with federation.running():
-        for kind, snapshots in TWINS.items():
-            for seed, snapshot in enumerate(snapshots):
-                dice, measured_at = Random(seed), now()
-                own = ["bus,1,pd,30000"] if kind == "refused" else []
-                for replica, rows in zip(
-                    federation.replicas, [own, neighbours_rows(4, dice), neighbours_rows(8, dice)], strict=True
-                ):
-                    replica.submit(
-                        snapshot, measured_at, "\n".join([HEADER, *rows, "end,,,\n"]).encode(), "&partial=true"
-                    )
-                assert (federation.replicas[0].outcome(snapshot)["state"] == "published") == (kind == "published")
+        for load_mw, snapshots in TWINS.items():
+            for loading, snapshot in zip((0.35, 0.65), snapshots, strict=True):
+                dice, measured_at = Random(loading), now()
+                files = [[f"bus,1,pd,{load_mw}"], *(neighbours_rows(unit, loading, dice) for unit in (4, 8))]
+                times = [measured_at if load_mw == 200 else "2020-01-01T00:00:00Z", measured_at, measured_at]
+                for replica, rows, time in zip(federation.replicas, files, times, strict=True):
+                    replica.submit(snapshot, time, rows_text(*rows, "end,,,").encode(), "&partial=true")
+                assert (federation.replicas[0].outcome(snapshot)["state"] == "published") == (load_mw == 200)
         yield federation.replicas[0]
 
 
@@ -79,13 +82,13 @@ def drawn_rows(dice):
         [f"gen,2,pg,{60 + output}", f"gen,2,pmax,{200 + output}", f"bus,2,pd,{20 + output}"],
         [f"gen,1,pg,{250 + output}", f"gen,1,pmax,{250 + output}"],
         [f"branch,{dice.randint(1, 5)},status,0"],
-        [f"bus,3,qd,{dice.uniform(0, 3000)}"],
+        [f"bus,3,qd,{dice.uniform(0, 9000)}"],
         # The interconnection becomes a minor island.
         ["branch,1,status,0", "branch,3,status,0", "bus,2,pd,50000", "gen,3,pg,50000", "gen,3,pmax,60000"],
     ]
     rows = [
         row
-        for step, odds in zip(steps, (0.6, 0.4, 0.2, 0.4, 0.1, 0.2), strict=True)
+        for step, odds in zip(steps, (0.7, 0.4, 0.2, 0.4, 0.1, 0.2), strict=True)
         if dice.random() < odds
         for row in step
     ]
@@ -129,7 +132,8 @@ def test_no_answer_depends_on_them(asker):
         dice = Random(seed)
         order = drawn_order(dice, asker)
         (state, one), (_, other) = (all_that_is_told(asker, each, order) for each in dice.choice([*TWINS.values()]))
-        assert one == pytest.approx(other, abs=1e-3), (seed, order)
+        pairs = {path: (one.get(path, "missing"), other.get(path, "missing")) for path in one | other}
+        assert not {path: pair for path, pair in pairs.items() if pair[0] != pytest.approx(pair[1], abs=1e-3)}, seed
         ends["in part" if state.get("outages_beyond_bound") else state["reason"] or state["state"]] += 1
     print(ends)
     assert ends.keys() >= {"done", "in part", "unbalanced", "diverged"}

@@ -168,7 +168,7 @@ def test_a_shared_study_shows_no_center_what_is_beyond_the_bound(federation):
 
 def test_readings_for_a_refused_snapshot_are_bound_like_changes(start):
     federation = start(NETWORK, "--replicas", 1)
-    federation.must_publish(1)
+    assert federation.publish(1, federation.snapshot_files(1)).solution
     asker, neighbour = federation.replicas
     neighbour.submit(2, now(), f"{HEADER}end,,,\n".encode(), "&partial=true")
     asker.submit(2, "2020-01-01T00:00:00Z", f"{HEADER}bus,1,pd,800\nend,,,\n".encode(), "&partial=true")
@@ -181,7 +181,7 @@ def test_an_island_without_the_asker_is_bound_too(start):
     """With both ties open, the neighbour's units must make all that it imported."""
     units = [Unit(1, 250, 400), Unit(1, 150, 400), Unit(2, 182, 780), NETWORK.units[3]]
     federation = start(Network(NETWORK.buses, units, NETWORK.lines), "--replicas", 1)
-    federation.must_publish(1)
+    assert federation.publish(1, federation.snapshot_files(1)).solution
     assert end_of(federation, changes=f"{HEADER}branch,1,status,0") == "done"
     assert end_of(federation, changes=f"{HEADER}branch,1,status,0\nbranch,2,status,0") == "unbalanced"
 
@@ -191,7 +191,7 @@ def test_a_study_without_changes_shows_what_was_published_at_any_slack(start):
     buses = [Bus(1, REFERENCE, pd=600), Bus(2, PV, pd=300), Bus(2, PV, pd=45)]
     units = [*NETWORK.units, Unit(3, 10, 50)]
     federation = start(Network(buses, units, NETWORK.lines, ["gen-2", "gen-3"]), "--replicas", 1)
-    federation.must_publish(1)
+    assert federation.publish(1, federation.snapshot_files(1)).solution
     asker = federation.replicas[0]
     published = {each["key"]: each["reason"] for each in asker.get("/v1/solutions/1/contingencies")["contingencies"]}
     assert set(published.values()) == {None, "shortfall"}

@@ -36,4 +36,7 @@ new shortfall is seldom named, since most neighbours have some unit with more th
 changes stays one, so easing it until it is not gives the total headroom. Where no comparison has a solution, the reason
 stands. The change in MW leaves out losses, and takes all of the asker's tied islands as one.
 
-**Test.** `tests/study/test_slack_bound.py`.
+**Cured in 0.10.0.** The neighbour can check it after all, once the bound counts from a published solution and not from the
+asker's word. [Its far limits are then not in the equations](../../decisions/snapshots/a-span-in-place-of-a-censor.md), and the comparisons above are gone.
+
+**Tests.** `tests/study/test_slack_bound.py` and `tests/study/test_limits_beyond_the_span.py`.

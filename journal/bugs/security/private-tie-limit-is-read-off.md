@@ -10,9 +10,11 @@ loading.
 **Fix.** A notice has no figure for an outage that overloads a tie. Such outages stand in the order of their keys, since
 a place between two other loadings would bracket the limit too. Rounding fails as well: many notices find the step.
 
-**What remains, and why.** `overloaded_ties` must name every tie with a listed violation, and the tie's flow is public.
-So the answer at a flow F is whether the limit is below F. Two limits give other answers at any flow between them, and a
-neighbour can choose the flow by its own load, in studies or in live snapshots. Only a false answer about an overload
-would end that. `docs/named-models.md` and `docs/privacy.md` say so.
+**The studies.** We had held that only a false answer about an overload could end those. It takes only a smaller claim. In another
+center's study, an area tells of a tie by its public limit alone (`Physics::tells_end_limits`), and the study's `scope` says so. The
+finding stays at its owner, who sees it if the study is shared.
 
-**Test.** `tests/privacy/test_private_tie_limits.py`. That of the studies is expected to fail.
+**What remains.** A solution's `overloaded_ties` names every tie with a listed violation, and so does an automatic estimate's. A
+neighbour can choose the flow there by its own readings, one snapshot at a time. `docs/privacy.md` says so.
+
+**Test.** `tests/privacy/test_private_tie_limits.py`.

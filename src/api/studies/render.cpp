@@ -144,7 +144,7 @@ std::string describe_lack(const study::Study& study, const Membership& membershi
       return fmt::format("{} no longer has a shared study whose changes this one needs, and must share it again",
                          centers);
     case peer::STUDY_FAILURE_INTERRUPTED:
-      return "it was begun again and again, and each time some replica that took part failed";
+      return "replicas failed in each attempt, or all that worked on it have restarted; ask for it again";
     default:
       return "it was not finished by its deadline; live snapshots and earlier studies go first";
   }
