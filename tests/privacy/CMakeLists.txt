@@ -1,7 +1,8 @@
 add_subdirectory(audit)
 
 tieline_tests(privacy tieline_privacy_audit tieline_node tieline_simulation)
-target_sources(privacy_test PRIVATE ../round/connections.cpp ../round/federation.cpp ../round/inputs.cpp)
+target_sources(privacy_test PRIVATE ../round/connections.cpp ../round/federation.cpp ../round/federation_upgrade.cpp
+  ../round/inputs.cpp)
 
 # The product, with one call redirected by the linker: Transport::start.
 set(start _ZN7tieline4node9Transport5startERKNS0_10NodeConfigERNS0_7MetricsENS1_8DeliveryE)
