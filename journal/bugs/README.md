@@ -9,6 +9,7 @@
 - [A sibling's archive counted as a replica's own copy](backups/archive-of-a-sibling-counts-as-a-copy.md)
 - [archive took solutions away from a replica that still ran 0.3.0](backups/archive-under-an-old-replica.md)
 - [An archiving that was cut short still counted toward the limit](backups/archiving-cut-short-still-counts-toward-the-limit.md)
+- [A backup from before a takeover could not be started](backups/backup-from-before-a-takeover-never-starts.md)
 - [A backup lacked a model that had just been confirmed](backups/backup-lacks-a-just-confirmed-model.md)
 - [A backup of a parted replica was called whole](backups/backup-of-a-parted-replica-is-called-whole.md)
 - [A backup of a read-only disk was called whole](backups/backup-of-a-replica-that-cannot-write.md)
@@ -40,6 +41,7 @@
 - [Packed machines erase detail that their siblings keep](backups/packed-machines-erase-kept-detail.md)
 - [A restart ended the wait for the newest backup](backups/restart-ends-the-wait-for-the-newest-backup.md)
 - [A replica that 0.7.0 restores from a newer backup needs every sibling to start](backups/restore-after-a-rollback-needs-every-sibling.md): Open. The rows call expired detail held, and 0.7.0's `restore` does not copy it.
+- [A restored center erased the solutions that it had archived](backups/restore-erases-archived-solutions.md)
 - [A folder on which 0.7.0 has served still counted as just restored](backups/restore-is-remembered-through-a-rollback.md)
 - [A restore lost a new model without a word](backups/restore-loses-a-new-model-without-a-word.md)
 - [`restore` left missing blobs marked as held](backups/restore-marks-missing-blobs-as-held.md)
@@ -196,10 +198,13 @@
 ## Commands
 
 - [A card carried no DC lines](commands/card-carries-no-dc-lines.md)
+- [A center with two sites could not run `recover`](commands/center-with-two-sites-cannot-recover.md)
 - [Commands waited a cycle at a paused replica](commands/commands-wait-a-cycle-at-a-paused-replica.md)
 - [`export --csv` changed names in the middle](commands/csv-export-changes-names-in-the-middle.md)
 - [`export --csv` dropped DC lines and the misfit](commands/csv-export-drops-dc-lines-and-the-misfit.md)
 - [`down` left running the replicas of a center whose folder is a link](commands/down-misses-a-linked-center.md)
+- [The dry run called a backup site in step that was cut off](commands/dry-run-at-a-cut-off-backup-says-in-step.md)
+- [The dry run counted standbys that could not start](commands/dry-run-passes-a-standby-that-cannot-start.md)
 - [export gave the wrong exit codes](commands/export-exit-codes.md)
 - [export hid a solution's age, and an island with no solution](commands/export-hides-age-and-unsolved-island.md)
 - [An export with iron losses solved to other voltages](commands/export-with-iron-losses-solves-elsewhere.md)
@@ -216,6 +221,7 @@
 - [Three small faults of pack, split and backup](commands/pack-split-and-backup-leads.md)
 - [A paired boundary stayed a fixed load](commands/paired-boundary-stays-a-fixed-load-unannounced.md)
 - [`place` named no file for a typo](commands/place-names-no-file-for-a-typo.md)
+- [A repeated takeover denied the loss of the first](commands/repeated-takeover-says-nothing-is-lost.md)
 - [The commands blamed the healthy centers](commands/replay-blames-the-healthy-centers.md)
 - [Replay gives up on a slow center](commands/replay-gives-up-on-a-slow-center.md)
 - [A running replay kept a replaced model](commands/replay-keeps-the-old-model.md)
@@ -228,7 +234,11 @@
 - [A rollback at an upgrade was passed over](commands/rollback-at-an-upgrade-is-passed-over.md)
 - [A rollback beside an earlier release's replicas was passed over](commands/rollback-beside-old-replicas-is-passed-over.md)
 - [A charter that root fetched became root's](commands/root-takes-over-a-fetched-charter.md)
+- [While one place was vacant, a takeover needed no standby](commands/second-takeover-needs-no-standby.md)
 - [A folder named `Snapshots` is passed over](commands/snapshots-folder-with-a-capital-passed-over.md)
+- [Standbys waited at the backup replica's old address](commands/standbys-lose-a-backup-replica-that-moves.md)
+- [A takeover left a center of four with two replicas](commands/takeover-leaves-an-even-center-without-a-majority.md)
+- [A takeover's losses left out the audit log and the advisory setting](commands/takeover-loses-audit-entries-unannounced.md)
 - [After a restore, `up` put an outdated model over the newest](commands/up-after-a-restore-puts-an-old-model-back.md)
 - [After a restore, `up` made a rollback again that had been undone](commands/up-after-a-restore-revives-an-undone-rollback.md)
 - [`up` passed over changed files](commands/up-passes-over-changed-files.md)
@@ -625,6 +635,7 @@
 - [An amendment stopped a center whose dead replica had excused a sibling](ledger/amendment-stops-a-center-with-one-dead-replica.md)
 - [An amendment stopped a federation in which most centers lacked a replica](ledger/amendment-with-a-dead-replica-in-most-centers.md)
 - [An approval said "drops" for an amendment that brought an authority back](ledger/approval-says-drop-while-it-adds.md)
+- [A restart of the backup replica stopped a center that was cut off](ledger/backup-restart-stops-a-cut-off-center.md)
 - [An amendment made a confirmed submission invalid](ledger/confirmed-submission-refused-after-amendment.md)
 - [A power cut at the activation ended the next start](ledger/crash-at-the-activation-ends-the-next-start.md)
 - [A replaced machine that systemd starts again ousts its successor](ledger/crashed-old-machine-ousts-its-successor.md)
@@ -659,6 +670,8 @@
 - [A start waits for dead machines](ledger/start-waits-for-dead-machines.md)
 - [The status of an upgrade omitted a frozen replica](ledger/status-omits-a-frozen-replica.md)
 - [A stray disk wrote a foreign charter over federation.toml](ledger/stray-disk-overwrites-the-charter.md)
+- [A takeover forgot that a second backup replica had lagged](ledger/takeover-forgets-that-a-backup-replica-lagged.md)
+- [A primary site that had slept still held its lease](ledger/two-sites-need-running-clocks.md)
 - [A charter that met a full disk was never saved again](ledger/unsaved-charter-is-never-retried.md)
 - [A waiting newcomer stopped its center](ledger/waiting-newcomer-stops-its-center.md)
 - [A replaced machine that restarted itself ousted its successor](ledger/wiped-old-machine-ousts-its-successor.md)
@@ -758,6 +771,7 @@
 - [A new token could be denied for a moment](security/new-token-is-denied-for-a-moment.md)
 - [No certificate can be issued while a new authority awaits adoption](security/no-certificate-during-a-change-of-authority.md)
 - [An image from before a growth took a withdrawn token](security/old-image-of-a-grown-center-takes-a-withdrawn-token.md)
+- [The site that was shut out took a withdrawn token](security/old-site-takes-a-withdrawn-token.md)
 - [Old tokens worked until a restart](security/old-tokens-work-until-a-restart.md)
 - [A conductance on an open tie lifted the bound on the slack](security/open-tie-lifts-the-slack-bound.md)
 - [An outage after switching had no bound](security/outage-after-switching-has-no-bound.md)
@@ -778,6 +792,7 @@
 - [Some fields that only steer a solve still cross](security/steering-fields-cross-in-every-snapshot.md)
 - [Studies listed a neighbour's units](security/studies-list-a-neighbours-units.md)
 - [A survey gives away an exact PMAX](security/survey-gives-away-an-exact-pmax.md)
+- [A takeover lost a confirmed token, and said that nothing was lost](security/takeover-loses-a-token-unannounced.md)
 - [Tap position of a tie crosses](security/tap-position-of-a-tie-crosses.md)
 - [A token that was given for its name landed in the log](security/token-given-for-its-name-lands-in-the-audit-log.md)
 - [Dropped tokens went on working behind a symbolic link](security/tokens-behind-a-link-are-not-followed.md)
@@ -908,11 +923,17 @@
 - [A replica restarted into the removal of its folder, and exited](storage/self-restart-trips-over-the-running-rm.md)
 - [Two wrong limits that never met erased a solution](storage/stale-opinion-erases-solutions.md)
 - [A stalled removal left a healthy replica without blobs](storage/stalled-removal-leaves-a-healthy-replica-without-blobs.md)
+- [Standbys erased by a limit that had been lifted](storage/standbys-erase-by-an-old-limit.md)
 - [A start on a full disk left the reserve unused](storage/start-on-a-full-disk-leaves-the-reserve-unused.md)
 - [A stray disk erased its siblings' solutions](storage/stray-disk-poisons-its-siblings.md)
 - [Stray high IDs pushed out newer solutions](storage/stray-high-ids-push-out-newer-solutions.md)
 - [Stray low IDs stopped all expiry by age](storage/stray-low-ids-stop-all-expiry-by-age.md)
 - [Suspected losses in the store](storage/suspected-losses-in-the-store.md)
+- [A takeover erased archived solutions](storage/takeover-erases-archived-solutions.md)
+- [The standbys filled their disks with history, and no center could publish](storage/takeover-fills-the-standbys-and-stops-all.md)
+- [Nothing said that one disk had the only copy after a takeover](storage/takeover-leaves-one-copy.md)
+- [A takeover lost the center's model, and named only some solutions](storage/takeover-loses-a-model-unannounced.md)
+- [A takeover overlooked that the backup replica's archive was out of reach](storage/takeover-overlooks-an-archive-out-of-reach.md)
 - [A tie was confirmed by a writer whose store heard of the refusal late](storage/tie-is-confirmed-by-a-writer-that-hears-late.md)
 - [A rival that was told "tied" was confirmed afterwards](storage/tied-rival-is-confirmed-afterwards.md)
 - [Uneven archives stopped all expiry](storage/uneven-archives-stop-all-expiry.md)

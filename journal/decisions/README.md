@@ -201,12 +201,15 @@
 
 - [A backup site takes over](storage/a-backup-site-takes-over.md): How does one replica of three go on, without a fork, while the other two may still run?
 - [A disk that fills](storage/a-disk-that-fills.md): How many days are left, and where do old solutions go?
+- [A lease after a restart](storage/a-lease-after-a-restart.md): May a backup replica that has restarted, and reaches no other center, give its primary site a lease?
 - [Agreeing on removal](storage/agreeing-on-removal.md): What keeps one mistyped limit from erasing a center's history?
 - [An ID that nobody confirms](storage/an-id-that-nobody-confirms.md): How does a tie of rival submissions end?
 - [Catching up inside a center](storage/catching-up-inside-a-center.md): How does a replica return on an old, empty or damaged disk? *Partly superseded.*
 - [Large rows beside the index](storage/large-rows.md): Why did a lookup in the ledger read eight records, and how is that cured without rewriting a store?
 - [Lost solutions, and drawn addresses](storage/lost-solutions-and-drawn-addresses.md): How does a center tell of what it has lost, and which addresses name a host?
+- [New disks decide nothing](storage/new-disks-decide-nothing.md): What may a majority of empty disks erase, and how much of the history should they copy?
 - [Notes in the store](storage/notes-in-the-store.md): Where do forecasts, withdrawn tokens and the audit log live, so that they are as safe as a submission?
+- ["Nothing is lost" needs proof](storage/nothing-is-lost-needs-proof.md): When may a backup replica say that it has everything?
 - [Starting after a year](storage/starting-after-a-year.md): Must a start read every row first? *Superseded.*
 - [Syncing blobs and rows](storage/syncing-blobs-and-rows.md): Which layout on disk waits for the fewest syncs?
 - [Writing files durably](storage/writing-files-durably.md): Why did a backup to a full share pass, and what does a sync of every file cost?

@@ -69,10 +69,19 @@ void Calls::assess_takeover(Request& request, const Respond& respond) {
           {node::Obstacle::expired, "this standby's certificate is retired, since its center has issued a newer one"}));
       return;
     }
+    // That of release 0.9.0 names none.
+    if (request.query.count("protocol").value_or(0) < config_.protocols.spoken) {
+      respond(failure({node::Obstacle::expired,
+                       fmt::format("this standby lacks protocol version {}, until it is upgraded and started again",
+                                   config_.protocols.spoken)}));
+      return;
+    }
   }
-  or_refuse<node::SiteTakeover>(respond, [&](const node::SiteTakeover& takeover) {
-    respond({.start = render_takeover(takeover, identity_)});
-  })(service_.assess_takeover(standby));
+  const auto tell =
+      or_refuse<node::SiteTakeover>(respond, [self = shared_from_this(), respond](const node::SiteTakeover& takeover) {
+        respond({.start = render_takeover(takeover, self->identity_)});
+      });
+  standby ? tell(service_.hear_standby(*standby)) : service_.assess_takeover(tell);
 }
 
 void Calls::take_over(Request& request, const Respond& respond) {

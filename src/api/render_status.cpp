@@ -177,7 +177,7 @@ std::string render_health(const std::optional<node::UnreadyReason>& unready_reas
 std::string render_takeover(const node::SiteTakeover& takeover, const Identity& identity) {
   JsonWriter json;
   json.object([&] {
-    json.field("replica", identity.membership.name_of(identity.self)).field("taken_over", takeover.is_done());
+    json.field("replica", identity.membership.name_of(takeover.taker)).field("taken_over", takeover.is_done());
     write_replicas(json, "shuts_out", takeover.shuts_out, identity.membership);
     write_replicas(json, "vacant", takeover.vacant, identity.membership);
     json.key("losses").array(takeover.losses, [&](const std::string& loss) { json.value(loss); });

@@ -279,7 +279,7 @@ const std::vector<Route>& routes() {
       {"POST", "/v1/models", Role::admin, {"rank"}, most_model_bytes, &Calls::register_model, CallKind::write},
       {"POST", "/v1/approvals", Role::admin, {"dry_run"}, most_charter_bytes, &CharterCalls::approve, CallKind::write},
       {"POST", "/v1/recovery", Role::admin, {"accept_loss"}, 0, &Calls::recover, CallKind::write},
-      {"GET", "/v1/takeover", Role::read, {"standby", "certified_at_s"}, 0, &Calls::assess_takeover},
+      {"GET", "/v1/takeover", Role::read, {"standby", "certified_at_s", "protocol"}, 0, &Calls::assess_takeover},
       {"POST", "/v1/takeover", Role::admin, {"accept_loss"}, 0, &Calls::take_over, CallKind::write},
       {"PUT", "/v1/certificates", Role::admin, {}, most_certificate_bytes, &Calls::extend, CallKind::write},
       {"POST", "/v1/certificates", Role::admin, {}, most_certificate_bytes, &Calls::retire, CallKind::write},

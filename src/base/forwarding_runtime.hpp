@@ -10,6 +10,7 @@ class ForwardingRuntime : public Runtime {
   explicit ForwardingRuntime(Runtime& inner) : inner_(inner) {}
 
   [[nodiscard]] Instant now() const final { return inner_.now(); }
+  [[nodiscard]] Duration since_boot() const final { return inner_.since_boot(); }
   [[nodiscard]] WallTime wall_time() const final { return inner_.wall_time(); }
   [[nodiscard]] WallTime surely_past() const final { return inner_.surely_past(); }
   std::uint64_t random() final { return inner_.random(); }

@@ -34,6 +34,8 @@ class Runtime {
   virtual ~Runtime() = default;
 
   [[nodiscard]] virtual Instant now() const = 0;
+  /// Unlike `now`, it runs on while the machine is suspended. It serves for leases, which other machines time too.
+  [[nodiscard]] virtual Duration since_boot() const { return now().time_since_epoch(); }
   /// May jump. It serves for ages shown to people, never for a deadline.
   [[nodiscard]] virtual WallTime wall_time() const = 0;
   /// A time that has surely come, which may be long ago. Nothing is erased for its age by any other.

@@ -9,7 +9,6 @@
 #include "node/transport/listener.hpp"
 
 namespace tieline::cli {
-namespace {
 
 void require_writable(const std::filesystem::path& data_dir) {
   std::filesystem::path nearest = absolute(data_dir);
@@ -22,6 +21,8 @@ void require_writable(const std::filesystem::path& data_dir) {
                                  data_dir.string(), nearest.string()));
   }
 }
+
+namespace {
 
 void require_free(boost::asio::io_context& loop, const node::Address& http) {
   boost::system::error_code unresolved;

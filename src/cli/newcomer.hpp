@@ -12,4 +12,7 @@ namespace tieline::cli {
 /// `require_fit` throws if the replica could not run with these settings.
 bool await_own_charter(const node::SettingsText& text, const std::function<void(const node::NodeConfig&)>& require_fit);
 
+/// For a replica that waits, and would find out too late. Throws InputError unless it could make or use the folder.
+void require_writable(const std::filesystem::path& data_dir);
+
 }  // namespace tieline::cli

@@ -138,7 +138,7 @@ std::optional<Run> serve(Run run, const std::shared_ptr<const node::Tokens>& tok
   const auto hand_on_lineage = [&] { restart.hand_on(node.replica().ledger().lineage()); };
   hand_on_lineage();
   node.replica().subscribe({.decided = [=](const ledger::Entry&) { hand_on_lineage(); }});
-  const auto service = node::ClientService::create(node.replica());
+  const auto service = node::ClientService::create(node.replica(), [&] { return node.access().has_every_token(); });
   const StopSignals signals(node.runtime().context(), [&] { node.runtime().stop(); });
   std::optional<HandOver> hand_over;
   std::optional<HandBack> hand_back;

@@ -2,10 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <map>
 #include <memory>
 #include <thread>
 
 #include "cli/commands.hpp"
+#include "cli/newcomer.hpp"
+#include "cli/present_charter.hpp"
 #include "cli/replica_discovery.hpp"
 #include "cli/stop_signals.hpp"
 #include "cli/wording.hpp"
@@ -20,7 +23,11 @@ using namespace std::chrono_literals;
 
 constexpr const char* path = "/v1/takeover";
 constexpr Client::Timeout short_timeout = 2s;
+/// It waits for the other centers, and for an archive that may hang.
+constexpr Client::Timeout assessment_timeout = 10s;
+constexpr int bad_request = 400;
 constexpr int gone = 410;
+constexpr int unavailable = 503;
 constexpr auto poll_gap = 500ms;
 
 struct TakeoverOptions {
@@ -29,23 +36,31 @@ struct TakeoverOptions {
   bool dry_run = false;
 };
 
-/// The replica of the backup site that would lose least, and its assessment.
-std::pair<Client, Json> best_backup(ReplicaClient& replica_client) {
-  std::optional<std::pair<Endpoint, Json>> best;
-  std::vector<std::string> refusals;
-  replica_client.ask_each([&](Client& client) {
-    Response response = client.get(path, short_timeout);
-    if (!response.ok()) {
-      refusals.push_back(fmt::format("{}: {}", client.endpoint().url, response.message()));
-    } else if (Json told = expect(response); !best || told.at("losses").size() < best->second.at("losses").size()) {
-      best.emplace(client.endpoint(), std::move(told));
+/// The replica of the backup site that would lose least, and its assessment. One that cannot know yet is asked again.
+std::pair<Client, Json> best_backup(ReplicaClient& replica_client, const std::function<bool()>& keep_trying) {
+  for (;; std::this_thread::sleep_for(poll_gap)) {
+    std::optional<std::pair<Endpoint, Json>> best;
+    std::vector<std::string> refusals;
+    bool may_learn = false;
+    replica_client.ask_each([&](Client& client) {
+      // The machines of the lost site must not take that long.
+      Response response = client.get("/v1/openapi.json", short_timeout);
+      response = response.status == 0 ? response : client.get(path, assessment_timeout);
+      may_learn = may_learn || response.status == unavailable;
+      if (!response.ok()) {
+        refusals.push_back(fmt::format("{}: {}", client.endpoint().url, response.message()));
+      } else if (Json told = expect(response); !best || told.at("losses").size() < best->second.at("losses").size()) {
+        best.emplace(client.endpoint(), std::move(told));
+      }
+      return response;
+    });
+    if (best) {
+      return {Client(best->first), best->second};
     }
-    return response;
-  });
-  if (!best) {
-    throw std::runtime_error(fmt::format("no replica can take over\n  {}", fmt::join(refusals, "\n  ")));
+    if (!may_learn || !keep_trying()) {
+      throw std::runtime_error(fmt::format("no replica can take over\n  {}", fmt::join(refusals, "\n  ")));
+    }
   }
-  return {Client(best->first), best->second};
 }
 
 void print_losses(const Json& takeover) {
@@ -67,13 +82,15 @@ void await_service(Client& backup) {
     }
     std::this_thread::sleep_for(poll_gap);
   }
-  fmt::print("The center serves from the backup site.\n");
+  fmt::print(
+      "The center serves from the backup site. Until the standbys are healthy, that site's own replicas may hold the "
+      "only copy of old solutions, so replace no disk.\n");
 }
 
 void run_takeover(const TakeoverOptions& options) {
   ReplicaClient replica_client =
       options.where.replica_client(node::Role::admin, ReplicaDiscovery::Default::only_center);
-  auto [backup, takeover] = best_backup(replica_client);
+  auto [backup, takeover] = best_backup(replica_client, for_seconds(options.dry_run ? 0 : 30));
   if (!options.dry_run) {
     const std::string call = fmt::format("{}?accept_loss={}", path, options.accept_loss);
     takeover = expect(
@@ -94,6 +111,56 @@ void run_takeover(const TakeoverOptions& options) {
   await_service(backup);
 }
 
+/// A standby's call at its backup replicas, by which it counts toward a takeover. It makes none unless it could serve.
+class StandbyPoll {
+ public:
+  explicit StandbyPoll(const node::NodeConfig& config) : config_(config) {}
+
+  /// Whether its place is vacant. Throws if it could not fill that.
+  bool may_start() {
+    if (expires_at_ < std::chrono::system_clock::now()) {
+      throw std::runtime_error("this standby's certificate has expired, so it could not serve. Pack it anew");
+    }
+    require_writable(config_.data_dir);
+    const std::vector<Endpoint> replicas = center_endpoints(folder_, node::Role::read);
+    for (const std::uint32_t backup : config_.backup_replicas) {
+      const Response response = ask(Client(replicas.at(backup)));
+      if (response.status == gone) {
+        throw std::runtime_error(response.message() + ", so it could not serve. Pack it anew");
+      }
+      if (const Json vacant = response.ok() ? expect(response).at("vacant") : Json::array();
+          std::ranges::count(vacant, Json(config_.federation.name_of(config_.self))) > 0) {
+        return true;
+      }
+      if (std::exchange(was_heard_.try_emplace(backup, true).first->second, response.ok()) && !response.ok()) {
+        fmt::print(stderr, "tieline: {} does not count this standby: {}\n", replicas.at(backup).url,
+                   response.message());
+      }
+      if (response.status == 0) {  // It may have moved.
+        update_charter(folder_, backup, true);
+      }
+    }
+    return false;
+  }
+
+ private:
+  [[nodiscard]] Response ask(Client backup) const {
+    const std::string call = fmt::format("{}?standby={}&certified_at_s={}", path, config_.self.index,
+                                         node::certified_at_s(config_.federation, config_.certificate_pem));
+    const ledger::Protocol own = config_.protocols.spoken;
+    const Response response = backup.get(
+        fmt::format("{}&protocol={}", call, std::min<ledger::Protocol>(own, config_.newest_protocol.value_or(own))),
+        short_timeout);
+    // Release 0.9.0 does not know that parameter.
+    return response.status == bad_request ? backup.get(call, short_timeout) : response;
+  }
+
+  const node::NodeConfig& config_;
+  std::filesystem::path folder_ = absolute(config_.settings_file).parent_path();
+  std::optional<WallTime> expires_at_ = node::expiry(config_.certificate_pem);
+  std::map<std::uint32_t, bool> was_heard_;  ///< By backup replica.
+};
+
 }  // namespace
 
 bool stands_by(const node::NodeConfig& config) {
@@ -104,30 +171,12 @@ bool await_takeover(const node::NodeConfig& config) {
   if (!stands_by(config)) {
     return true;
   }
-  const std::filesystem::path folder = absolute(config.settings_file).parent_path();
-  const std::string name = config.federation.name_of(config.self);
-  const std::optional<WallTime> expires_at = node::expiry(config.certificate_pem);
-  const std::string call = fmt::format("{}?standby={}&certified_at_s={}", path, config.self.index,
-                                       node::certified_at_s(config.federation, config.certificate_pem));
-  const auto is_vacant = [&] {
-    if (expires_at < std::chrono::system_clock::now()) {
-      throw std::runtime_error("this standby's certificate has expired, so it could not serve. Pack it anew");
-    }
-    const std::vector<Endpoint> replicas = center_endpoints(folder, node::Role::read, config.federation);
-    return std::ranges::any_of(config.backup_replicas, [&](std::uint32_t backup) {
-      const Response response = Client(replicas.at(backup)).get(call, short_timeout);
-      if (response.status == gone) {
-        throw std::runtime_error(response.message() + ", so it could not serve. Pack it anew");
-      }
-      const Json vacant = response.ok() ? expect(response).at("vacant") : Json::array();
-      return std::ranges::count(vacant, Json(name)) > 0;
-    });
-  };
+  StandbyPoll poll(config);
   boost::asio::io_context loop;
   const StopSignals signals(loop, [&] { loop.stop(); });
-  bool may_start = is_vacant();
-  fmt::print(stderr, "tieline: this standby for {} {}\n", name, standby_waits);
-  for (; !may_start && !loop.stopped(); may_start = is_vacant()) {
+  bool may_start = poll.may_start();
+  fmt::print(stderr, "tieline: this standby for {} {}\n", config.federation.name_of(config.self), standby_waits);
+  for (; !may_start && !loop.stopped(); may_start = poll.may_start()) {
     loop.run_for(2 * poll_gap);
   }
   return !StopSignals::release();

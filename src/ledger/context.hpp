@@ -43,8 +43,9 @@ struct Context {
   bool withholds_offer = false;
   /// See Ledger::come_from_a_backup.
   bool from_a_backup = false;
-  /// See Ledger::place_at.
+  /// These two are its Place.
   std::vector<std::uint32_t> backups;
+  Slot machine_seated_at = 0;
 
   [[nodiscard]] Standing standing() const;
   /// Its log has yet to activate the version that it speaks, or has activated a later one.

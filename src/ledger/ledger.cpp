@@ -14,6 +14,7 @@
 #include "ledger/forks.hpp"
 #include "ledger/incumbents.hpp"
 #include "ledger/offers.hpp"
+#include "ledger/position_check.hpp"
 #include "ledger/proposer.hpp"
 #include "ledger/relay.hpp"
 #include "ledger/site_lease.hpp"
@@ -25,6 +26,8 @@ namespace tieline::ledger {
 namespace {
 
 constexpr Duration tick_interval = std::chrono::seconds(1);
+/// A replica that lacks a lease asks everybody for one at every second tick.
+constexpr Duration heard_lately = 3 * tick_interval;
 
 /// Routes messages to the ledger's parts, and learns what is decided.
 class Replica final : public Ledger {
@@ -91,6 +94,7 @@ class Replica final : public Ledger {
       case peer::LedgerMessage::kRollCall:
       case peer::LedgerMessage::kPresent:
         gate_.hear_roll_call(from, message);
+        position_check_.hear(from, message);
         proposer_.wake();
         break;
       default:
@@ -126,7 +130,7 @@ class Replica final : public Ledger {
   }
   void place_at(Place place) override {
     context_.backups = std::move(place.backups);
-    seated_before_ = place.seated_at;
+    context_.machine_seated_at = place.seated_at;
     if (is_ousted()) {
       context_.ended = true;
       context_.runtime.after({}, events_.displaced ? events_.displaced : [] {});
@@ -138,6 +142,7 @@ class Replica final : public Ledger {
       follower_.hear(replica, position);
     }
   }
+  void confirm_position(std::function<void(bool)> done) override { position_check_.ask(std::move(done)); }
   void hear_of_protocol(ReplicaId replica, Protocol active) override {
     gate_.hear(replica, active);
     stop_if_too_old();
@@ -166,6 +171,9 @@ class Replica final : public Ledger {
   }
   [[nodiscard]] bool has_room() const override { return context_.log.has_room(); }
   [[nodiscard]] std::vector<ReplicaId> absent() const override { return survey_.absent(); }
+  [[nodiscard]] bool hears(ReplicaId replica) const override {
+    return survey_.is_heard_since(replica, context_.runtime.now() - heard_lately);
+  }
   [[nodiscard]] std::vector<ReplicaId> other_histories() const override { return forks_.differing(); }
   [[nodiscard]] bool forked() const override { return context_.forked; }
   [[nodiscard]] bool corroborated() const override {
@@ -202,10 +210,11 @@ class Replica final : public Ledger {
     return context_.log.declared(replica).ousted_slot();
   }
   [[nodiscard]] bool is_ousted() const override {
-    const Slot seated_at = std::max(seat_claim().seated_at, seated_before_);
+    const Slot seated_at = std::max(seat_claim().seated_at, context_.machine_seated_at);
     return seated_at > 0 && seated_at < ousted_slot(context_.self);
   }
   [[nodiscard]] bool holds_lease() const override { return lease_.is_held(); }
+  [[nodiscard]] Duration lease_end() const override { return lease_.end(); }
   [[nodiscard]] bool counts(ReplicaId sibling, Slot at) const override { return lease_.counts(sibling, at); }
   [[nodiscard]] std::optional<peer::Amendment> amendment() const override {
     return context_.log.amended_slot() > 0 ? std::optional(context_.log.amendment()) : std::nullopt;
@@ -423,6 +432,8 @@ class Replica final : public Ledger {
       was_seated_ = true;
       lineage_ = {{raw(seat.boot)}, seat.since};
       context_.log.note_own_seat(seat.since);
+      // After every center was restored, the machine's earlier slot may lie beyond the next takeover's.
+      context_.machine_seated_at = seat.since;
     } else if (is_ousted() || has_a_successor) {
       displace();
     }
@@ -430,6 +441,7 @@ class Replica final : public Ledger {
 
   void learned() {
     declarations_.forget_outdated();
+    position_check_.review();
     if (early_request_ && early_request_->message.position() <= position()) {
       const Request request = *std::exchange(early_request_, std::nullopt);
       context_.count("ledger_request_overtook_entry");
@@ -500,7 +512,8 @@ class Replica final : public Ledger {
   Declarations declarations_{context_};
   VersionGate gate_{context_, survey_};
   Incumbents incumbents_{context_, survey_};
-  SiteLease lease_{context_};
+  SiteLease lease_{context_, survey_};
+  PositionCheck position_check_{context_};
   Forks forks_;
   Proposer proposer_;
   Tally tally_{context_};
@@ -509,7 +522,6 @@ class Replica final : public Ledger {
   bool enrolled_ = false;
   bool was_seated_ = false;
   Lineage lineage_;
-  Slot seated_before_ = 0;
   Instant ticked_at_ = context_.runtime.now();
   Instant awake_since_ = ticked_at_;
   std::optional<Request> early_request_;  ///< For a slot that is not open here yet.

@@ -125,6 +125,8 @@ class Ledger {
   virtual void catch_up() = 0;
   /// Fetches from a replica that the caller has heard to be at this position, if that is ahead.
   virtual void follow(ReplicaId replica, Slot position) = 0;
+  /// Says within seconds whether this log has all that a quorum had learnt when it was asked, after this call.
+  virtual void confirm_position(std::function<void(bool)> done) = 0;
   /// An enrolled replica, with which no connection is possible, has this version active.
   virtual void hear_of_protocol(ReplicaId replica, Protocol active) = 0;
   /// For a process that calls as `replica`. If it is in doubt, the holder of the seat is asked for the next call.
@@ -146,6 +148,8 @@ class Ledger {
   [[nodiscard]] virtual bool has_room() const = 0;
   /// Until it is enrolled: the replicas that do not answer.
   [[nodiscard]] virtual std::vector<ReplicaId> absent() const = 0;
+  /// A message of that replica's has come in the last few seconds.
+  [[nodiscard]] virtual bool hears(ReplicaId replica) const = 0;
   /// The replicas whose history contradicts this one's.
   [[nodiscard]] virtual std::vector<ReplicaId> other_histories() const = 0;
   /// They are most of some center. This replica is then not enrolled, and its entries must not be served.
@@ -182,6 +186,8 @@ class Ledger {
   [[nodiscard]] virtual bool is_ousted() const = 0;
   /// False while this replica may have been ousted without knowing it.
   [[nodiscard]] virtual bool holds_lease() const = 0;
+  /// When that ends, by Runtime::since_boot. Nothing that a majority of the center has granted may last longer.
+  [[nodiscard]] virtual Duration lease_end() const = 0;
   /// Whether a sibling whose ledger ends there may be part of a majority with this replica.
   [[nodiscard]] virtual bool counts(ReplicaId sibling, Slot position) const = 0;
   /// The last amendment that was adopted.

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/check.hpp"
@@ -96,14 +97,44 @@ void Log::adopt(const Entry& last_approval) {
 }
 
 // Like a recovery, it cancels the writes and seals that are under way.
-void Log::oust(ReplicaId replica) {
-  seats_[replica] = {.since = position_};
-  rows::Declared& declared = declared_[replica] = {};
-  declared.mutable_absence()->set_center(raw(replica.center));
-  declared.mutable_absence()->set_replica(replica.index);
-  declared.set_slot(position_);
-  declared.set_recovered_slot(position_);
-  declared.set_ousted_slot(position_);
+void Log::take_over(const peer::Takeover& takeover) {
+  if (takeover.has_taker()) {
+    pass_excuses_on(takeover);
+  }
+  for (const std::uint32_t index : takeover.ousted()) {
+    const ReplicaId replica{CenterId{takeover.center()}, index};
+    seats_[replica] = {.since = position_};
+    rows::Declared& declared = declared_[replica] = {};
+    declared.mutable_absence()->set_center(takeover.center());
+    declared.mutable_absence()->set_replica(index);
+    declared.set_slot(position_);
+    declared.set_recovered_slot(position_);
+    declared.set_ousted_slot(position_);
+  }
+}
+
+// A takeover ends the right to write, but not the evidence of who lacks what. Whatever the taker lacks has been given
+// up. Any other that was excused stays so, until it has caught up with the taker.
+void Log::pass_excuses_on(const peer::Takeover& takeover) {
+  const ReplicaId taker{CenterId{takeover.center()}, takeover.taker()};
+  const auto is_ousted = [&](std::uint32_t index) { return std::ranges::count(takeover.ousted(), index) > 0; };
+  std::set<std::uint32_t> passed;
+  for (auto& [writer, declared] : declared_) {
+    if (writer.center != taker.center) {
+      continue;
+    }
+    auto& excused = *declared.mutable_absence()->mutable_excused();
+    excused.erase(std::remove(excused.begin(), excused.end(), taker.index), excused.end());
+    if (writer == taker || is_ousted(writer.index)) {
+      std::ranges::copy_if(excused, std::inserter(passed, passed.end()),
+                           [&](std::uint32_t index) { return writer == taker || !is_ousted(index); });
+    }
+  }
+  rows::Declared& declared = declared_[taker];
+  declared.mutable_absence()->set_center(takeover.center());
+  declared.mutable_absence()->set_replica(taker.index);
+  declared.mutable_absence()->mutable_excused()->Assign(passed.begin(), passed.end());
+  declared.set_slot(position_);  // A declaration that is under way would not have them.
 }
 
 bool Log::is_outdated(const peer::Takeover& takeover) const {
@@ -275,8 +306,8 @@ Entry Log::append(peer::Record record) {
     declared.set_caught_up_once(declared.caught_up_once() || !absence.recovers());
     declared.set_recovered_slot(absence.recovers() ? entry.slot : declared.recovered_slot());
   }
-  for (const std::uint32_t index : entry.record.takeover().ousted()) {
-    oust({CenterId{entry.record.takeover().center()}, index});
+  if (entry.record.has_takeover()) {
+    take_over(entry.record.takeover());
   }
   if (entry.record.has_approval() && awaited(entry.record.approval().amendment()).empty()) {
     adopt(entry);

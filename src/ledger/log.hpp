@@ -85,7 +85,8 @@ class Log {
  private:
   void load();
   void adopt(const Entry& last_approval);
-  void oust(ReplicaId replica);
+  void take_over(const peer::Takeover& takeover);
+  void pass_excuses_on(const peer::Takeover& takeover);
   [[nodiscard]] bool is_outdated(const peer::Takeover& takeover) const;
   void activate(Protocol protocol);
   [[nodiscard]] Disk::Write activated_row() const;

@@ -18,8 +18,8 @@ class LedgerWitness final : public store::Witness {
   [[nodiscard]] bool caught_up_once(std::uint32_t replica) const override {
     return ledger_.caught_up_once({center_, replica});
   }
-  [[nodiscard]] bool is_vacant(std::uint32_t replica) const override {
-    return ledger_.ousted_slot({center_, replica}) > 0 && !caught_up_once(replica);
+  [[nodiscard]] std::uint64_t ousted_slot(std::uint32_t replica) const override {
+    return ledger_.ousted_slot({center_, replica});
   }
   [[nodiscard]] std::optional<Declaration> declaring() const override;
   [[nodiscard]] bool published_without(SnapshotId snapshot, const Digest& submission) const override;

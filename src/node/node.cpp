@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "ledger/rows.hpp"
 #include "node/folder_owner.hpp"
@@ -34,6 +35,12 @@ Settings own_settings(const NodeConfig& config) {
   Settings settings = config.federation.settings;
   settings.physics.warning_percent = config.warning_percent;
   return settings;
+}
+
+store::Retention retention_of(const NodeConfig& config) {
+  store::Retention retention = config.retention;
+  retention.is_a_standbys = config.is_standby;
+  return retention;
 }
 
 std::set<CenterId> centers_on_one_machine(const FederationConfig& federation) {
@@ -96,7 +103,7 @@ Node::Node(NodeConfig config, store::RowsFailed rows_failed)
                 .settings = own_settings(config_),
                 .center_key = config_.center_key,
                 .grace = config_.grace,
-                .retention = config_.retention,
+                .retention = retention_of(config_),
                 .provenance = provenance_,
                 .host = host_of(config_),
                 .former_host = former_host_of(config_),
@@ -169,6 +176,18 @@ std::vector<std::string> Node::warnings() {
     found.push_back(fmt::format("this center has lost model {}, the last that it added, at every replica",
                                 round::model_version(loss.model->digest)));
   }
+  for (const Digest& model : loss.model_files) {
+    found.push_back(fmt::format("this center has lost the file of model {}, at every replica. Register it again",
+                                round::model_version(model)));
+  }
+  if (const store::Indices copiers = replica_.store().awaited_copiers();
+      !copiers.empty() && replica_.store().healthy()) {
+    const auto name = [this](std::uint32_t index) { return config_.federation.name_of({config_.self.center, index}); };
+    found.push_back(
+        fmt::format("this replica may hold the only copy of old solutions, which {} have yet to copy; replace no disk "
+                    "until they are healthy",
+                    fmt::join(copiers | std::views::transform(name), ", ")));
+  }
   if (loss.files > 0) {
     found.push_back(
         fmt::format("this center has lost {} of its stored files, at every replica. Calls that need them answer 503 "
@@ -213,7 +232,7 @@ Transport::Delivery Node::delivery() {
       .from_peer = receive,
       .from_sibling =
           [this, receive](ReplicaId from, wire::CenterEnvelope envelope) {
-            envelope.has_access() ? access_.receive(from, envelope.access()) : receive(from, std::move(envelope));
+            envelope.has_access() ? access_.receive(from, envelope.access(), replica_.counts(from, envelope)) : receive(from, std::move(envelope));
           },
       .greeter = std::make_shared<LedgerGreeter>(
           config_, seat_file_.claim(), activated_on_disk_, [this]() -> ledger::Ledger& { return replica_.ledger(); },
@@ -226,7 +245,7 @@ bool Node::send_to_sibling(ReplicaId sibling, const center::AccessMessage& messa
   }
   wire::CenterEnvelope envelope;
   envelope.set_access(message.SerializeAsString());
-  transport_->siblings().send(sibling, std::move(envelope));
+  replica_.send_to_siblings(std::span(&sibling, 1), std::move(envelope));
   return true;
 }
 

@@ -79,7 +79,8 @@ class Node {
   std::unique_ptr<Transport> transport_;
   std::set<Digest> trusted_charters_;
   Replica replica_;
-  Access access_{config_, runtime_, replica_.store(), std::bind_front(&Node::send_to_sibling, this)};
+  Access access_{config_, runtime_, replica_.store(), std::bind_front(&Node::send_to_sibling, this),
+                 [this] { return replica_.ledger().lease_end(); }};
   CharterFile charter_file_{config_.federation_file, replica_};
 };
 

@@ -17,7 +17,7 @@ Replica::Replica(Setup setup, Ports ports)
       ledger_link_(ports.peers),
       round_link_(ports.peers),
       store_link_(ports.siblings),
-      intra_center_link_(ports.siblings),
+      intra_center_link_(ports.siblings, std::bind_front(&Replica::send_to_siblings, this)),
       ledger_(ledger::Ledger::create(setup_.self, setup_.membership, setup_.grace, ports.runtime, ports.disk,
                                      ledger_link_, ledger_events(), setup_.provenance, setup_.protocols)),
       witness_(setup_.self.center, *ledger_),
@@ -88,9 +88,22 @@ void Replica::receive(ReplicaId from, wire::CenterEnvelope envelope) {
   }
   if (envelope.has_store()) {
     history_check_.receive(from, std::move(*envelope.mutable_store()));
-  } else if (envelope.has_intra_center() && !is_stray(from)) {
+  } else if (envelope.has_intra_center() && !is_stray(from) && counts(from, envelope)) {
     rounds_->receive(from, std::move(*envelope.mutable_intra_center()));
   }
+}
+
+void Replica::send_to_siblings(std::span<const ReplicaId> to, wire::CenterEnvelope envelope) {
+  if (!ledger_->is_ousted()) {  // At its position it would pass for its successor.
+    envelope.set_ledger_position(ledger_->position());
+    envelope.set_ousted_slot(ledger_->ousted_slot(setup_.self));
+    ports_.siblings.send(to, std::move(envelope));
+  }
+}
+
+// A backup replica that has yet to learn of a takeover would not wait for the old leases to run out.
+bool Replica::counts(ReplicaId sibling, const wire::CenterEnvelope& envelope) const {
+  return envelope.ousted_slot() <= ledger_->position() && ledger_->counts(sibling, envelope.ledger_position());
 }
 
 /// Once it is superseded the center may have grown, and its old majorities must confirm nothing more. Once it has

@@ -80,6 +80,12 @@ class Replica {
   void receive(ReplicaId from, wire::PeerEnvelope envelope);
   void receive(ReplicaId from, wire::CenterEnvelope envelope);
 
+  /// For all that a center's replicas tell each other beside the store's messages. The envelope then says where this
+  /// replica's ledger stands.
+  void send_to_siblings(std::span<const ReplicaId> to, wire::CenterEnvelope envelope);
+  /// Whether the sender of such an envelope may be part of a majority with this replica.
+  [[nodiscard]] bool counts(ReplicaId sibling, const wire::CenterEnvelope& envelope) const;
+
   [[nodiscard]] bool ready() const { return ready_; }
   [[nodiscard]] bool connected(ReplicaId replica) const { return ports_.peers.connected(replica); }
   [[nodiscard]] bool stopped(ReplicaId sibling) const { return ports_.siblings.stopped(sibling); }
@@ -97,12 +103,15 @@ class Replica {
   template <typename Message, typename Envelope, Message* (Envelope::*Field)()>
   class Enclosing final : public Link<Message> {
    public:
-    explicit Enclosing(Link<Envelope>& carrier) : carrier_(carrier) {}
+    using Send = std::function<void(std::span<const ReplicaId>, Envelope)>;
+
+    /// It sends through the carrier, unless it is given another way.
+    explicit Enclosing(Link<Envelope>& carrier, Send send = {}) : carrier_(carrier), send_(std::move(send)) {}
 
     void send(std::span<const ReplicaId> to, Message message) override {
       Envelope envelope;
       *(envelope.*Field)() = std::move(message);
-      carrier_.send(to, std::move(envelope));
+      send_ ? send_(to, std::move(envelope)) : carrier_.send(to, std::move(envelope));
     }
     [[nodiscard]] bool connected(ReplicaId replica) const override { return carrier_.connected(replica); }
     [[nodiscard]] bool stopped(ReplicaId sibling) const override { return carrier_.stopped(sibling); }
@@ -113,6 +122,7 @@ class Replica {
 
    private:
     Link<Envelope>& carrier_;
+    Send send_;
   };
 
   [[nodiscard]] ledger::Ledger::Events ledger_events();

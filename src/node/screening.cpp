@@ -177,7 +177,10 @@ class Screen {
     } else if (record.has_registrations()) {
       registrations(record.registrations());
     } else if (record.has_takeover()) {
-      require(!record.takeover().ousted().empty(), "a takeover ousts a replica");
+      const peer::Takeover& takeover = record.takeover();
+      require(!takeover.ousted().empty(), "a takeover ousts a replica");
+      require(!takeover.has_taker() || std::ranges::count(takeover.ousted(), takeover.taker()) == 0,
+              "a takeover spares its taker");
     } else if (record.has_refusals()) {
       require(!record.refusals().each().empty(), "a proposal fills a slot");
       for (const peer::Incomplete& refusal : record.refusals().each()) {

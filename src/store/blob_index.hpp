@@ -44,14 +44,13 @@ class BlobIndex {
     std::function<void(const std::string& digests)> spared;  ///< Their bytes, one after the other.
   };
 
-  /// `detail_to_come` gives the bytes by which detail may yet grow.
-  BlobIndex(const Context& context, Rows& rows, Disk& disk, std::function<std::uint64_t()> detail_to_come,
-            Events events)
-      : context_(context),
-        rows_(rows),
-        disk_(disk),
-        detail_to_come_(std::move(detail_to_come)),
-        events_(std::move(events)) {}
+  struct Questions {
+    std::function<std::uint64_t()> detail_to_come;                ///< The bytes by which detail may yet grow.
+    std::function<bool(const std::string& record)> is_inherited;  ///< See Inheritance.
+  };
+
+  BlobIndex(const Context& context, Rows& rows, Disk& disk, Questions questions, Events events)
+      : context_(context), rows_(rows), disk_(disk), ask_(std::move(questions)), events_(std::move(events)) {}
 
   /// Follows a change in what a record refers to.
   void relink(const std::string& record, const References& before, const References& after);
@@ -83,9 +82,9 @@ class BlobIndex {
   bool want_spared(const std::vector<Digest>& digests);
   /// A blob that was only spared has expired after all. False for any other.
   bool let_expire(const Want& want);
-  /// No limit reaches a blob that is only spared, so its copy must not take the room that solutions and newer detail
-  /// need.
-  [[nodiscard]] bool must_wait_for_room(const Digest& digest) const;
+  /// A copy of inherited history must not take the room that new solutions need. That of a blob which is only spared
+  /// must also leave room for the older solutions and for detail, since no limit reaches it.
+  [[nodiscard]] bool must_wait_for_room(const Want& want) const;
 
   /// Up to `limit` wants with keys above `after`.
   [[nodiscard]] std::vector<Want> wants(std::string_view after, std::size_t limit) const;
@@ -115,7 +114,7 @@ class BlobIndex {
   const Context& context_;
   Rows& rows_;
   Disk& disk_;
-  std::function<std::uint64_t()> detail_to_come_;
+  Questions ask_;
   Events events_;
   std::map<Digest, Storing> storing_;
   std::set<Digest> unwritable_;

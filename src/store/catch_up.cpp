@@ -228,7 +228,7 @@ void CatchUp::copy(Wants wants, const std::string& survey_after) {
     if (settled) {
       copy(wants, survey_after);
     } else {
-      begin_again(watch_interval);
+      begin_again(context_.healthy && lacks_room_ ? spared_retry_interval : watch_interval);
     }
   });
   for (const Want& want : batch) {
@@ -249,7 +249,7 @@ bool CatchUp::can_go_without(const Want& want, const Finder::Found& found) {
     lacks_room_ = lacks_room_ || found.refused || found.waits_for_room;
     return !found.refused || !context_.healthy;  // A full disk need not fetch all the others too.
   }
-  if (found.refused) {
+  if (found.refused || found.waits_for_room) {
     if (is_left_over(parts_.catalog.get(want.record), want.digest)) {
       return true;
     }

@@ -19,11 +19,25 @@ Excuses::Excuses(const Context& context, Rows& rows, Catalog& catalog, const Cal
     : context_(context), rows_(rows), catalog_(catalog), calls_(calls), replicas_(context.center.replicas) {}
 
 void Excuses::start() {
-  for (Absentee& replica : replicas_) {
-    replica = {.lacks_up_to = catalog_.head().change()};
-  }
+  inherit();
   introduce();
   context_.runtime.after(tick_interval, [this] { tick(); });
+}
+
+void Excuses::inherit() {
+  for (Absentee& replica : replicas_) {
+    replica.lacks_up_to = catalog_.head().change();
+    replica.caught_up = false;
+  }
+}
+
+void Excuses::inherit_after_a_takeover() {
+  for (const std::uint32_t sibling : context_.siblings) {
+    if (const std::uint64_t slot = context_.witness.ousted_slot(sibling); slot > takeover_slot_) {
+      takeover_slot_ = slot;
+      inherit();
+    }
+  }
 }
 
 void Excuses::introduce() {
@@ -69,6 +83,7 @@ bool Excuses::polled(std::uint32_t sibling, const Request::Pull& pull) {
   if (!context_.healthy || !excused().contains(sibling)) {
     return false;
   }
+  inherit_after_a_takeover();
   // A record that changes moves to the end of the log, so only a reader that has reached an end has skipped none.
   const center::LogCursor& cursor = pull.cursor();
   if (!pull.starting() && pull.synced() && !catalog_.went_back_since(cursor) &&
@@ -103,6 +118,7 @@ void Excuses::excuse_disconnected() {
 }
 
 void Excuses::withdraw() {
+  inherit_after_a_takeover();
   Indices rest = excused();
   if (std::erase_if(rest, [this](std::uint32_t replica) {
         return replica < replicas_.size() && replicas_[replica].caught_up;

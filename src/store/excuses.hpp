@@ -44,6 +44,9 @@ class Excuses {
   [[nodiscard]] Indices excused() const { return context_.witness.declared(context_.self.index).excused; }
   /// Since a write last went on without it.
   [[nodiscard]] bool has_answered(std::uint32_t replica) const;
+  /// For excuses that another has given: they last until all that this replica has now is copied.
+  void inherit();
+  void inherit_after_a_takeover();
   void give_up_on(const Indices& replicas);
   void excuse(const Indices& replicas);
   void excuse_minority(const Indices& away);
@@ -55,6 +58,7 @@ class Excuses {
   Catalog& catalog_;
   const Calls& calls_;
   std::vector<Absentee> replicas_;
+  std::uint64_t takeover_slot_ = 0;  ///< The last that has been heeded.
 };
 
 }  // namespace tieline::store

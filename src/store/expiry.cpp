@@ -99,6 +99,7 @@ bool Expiry::find_refused() {
 
 void Expiry::meet(const Replies& replies) {
   std::vector<SnapshotId> firsts;
+  std::set<SnapshotId> firsts_of_movers;
   for (const auto& [replica, reply] : replies) {
     std::set<SnapshotId> named;
     for (const Record& opinion : reply.records()) {
@@ -111,13 +112,16 @@ void Expiry::meet(const Replies& replies) {
     }
     if (!named.empty()) {
       firsts.push_back(*named.begin());
+      if (!reply.only_seconds()) {
+        firsts_of_movers.insert(*named.begin());
+      }
     }
   }
-  if (firsts.size() < context_.center.majority()) {
+  if (firsts.size() < context_.center.majority() || firsts_of_movers.empty()) {
     return;
   }
   std::ranges::sort(firsts);
-  siblings_first_ = firsts[context_.center.majority() - 1];
+  siblings_first_ = std::max(firsts[context_.center.majority() - 1], *firsts_of_movers.begin());
   if (siblings_first_ <= skipped_) {
     skipped_ = {};
     skipped_bytes_ = 0;
@@ -264,6 +268,11 @@ void Expiry::spare_archived(const std::vector<Record>& due) {
   }
   const auto looked = after_all(count, judge);
   for (const Record& record : due | std::views::take(count)) {
+    if (inheritance_.was_archived(*snapshot_of(record))) {
+      sources->emplace(*snapshot_of(record), Source::archive);
+      looked(true);
+      continue;
+    }
     disk_.get_blob(
         to_digest(record.named_seal()), [sources, looked, snapshot = *snapshot_of(record)](const Disk::Read& read) {
           sources->emplace(snapshot, read.source == Source::archive && !read.blob ? Source::data_folder : read.source);
@@ -303,6 +312,7 @@ Reply Expiry::past_limits() const {
     }
   }
   Reply reply;
+  reply.set_only_seconds(retention_.is_a_standbys);
   for (const auto& [name, record] : changes) {
     *reply.add_records() = expiry_of(name, record.expired());
   }
@@ -312,16 +322,20 @@ Reply Expiry::past_limits() const {
 /// A replica that would erase a whole snapshot also agrees to erase its details.
 std::vector<Record> Expiry::agreed(const Replies& replies) const {
   std::map<std::string, std::vector<Record::Expiry>> opinions;
+  std::map<std::string, Record::Expiry> moved;
   for (const auto& [replica, reply] : replies) {
     for (const Record& record : reply.records()) {
       opinions[record.name()].push_back(record.expired());
+      if (!reply.only_seconds()) {
+        moved[record.name()] = std::max(moved[record.name()], record.expired());
+      }
     }
   }
   std::vector<Record> found;
   for (auto& [name, levels] : opinions) {
-    if (const std::size_t majority = context_.center.majority(); levels.size() >= majority) {
+    if (const std::size_t majority = context_.center.majority(); levels.size() >= majority && moved.contains(name)) {
       std::ranges::sort(levels, std::greater());
-      found.push_back(expiry_of(name, levels[majority - 1]));
+      found.push_back(expiry_of(name, std::min(levels[majority - 1], moved.at(name))));
     }
   }
   return found;

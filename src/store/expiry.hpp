@@ -8,6 +8,7 @@
 
 #include "store/calls.hpp"
 #include "store/catalog.hpp"
+#include "store/inheritance.hpp"
 #include "store/replicated_store.hpp"
 
 namespace tieline::store {
@@ -18,10 +19,20 @@ namespace tieline::store {
 /// Solutions are decided in the order of their IDs. A refused ID may be any, so those are ordered by age apart. What
 /// this replica has archived neither counts toward its limits nor passes them. Archives may end far apart, so it
 /// gives its opinion both of its oldest solutions and of those at which its siblings begin.
+///
+/// Standbys may be a majority, with the limits of the day on which they were packed. So they only second what another
+/// replica would erase.
 class Expiry {
  public:
-  Expiry(const Context& context, Retention retention, const Rows& rows, Catalog& catalog, Calls& calls, Disk& disk)
-      : context_(context), retention_(retention), rows_(rows), catalog_(catalog), calls_(calls), disk_(disk) {}
+  Expiry(const Context& context, Retention retention, const Rows& rows, Catalog& catalog, Calls& calls, Disk& disk,
+         const Inheritance& inheritance)
+      : context_(context),
+        retention_(retention),
+        rows_(rows),
+        catalog_(catalog),
+        calls_(calls),
+        disk_(disk),
+        inheritance_(inheritance) {}
 
   /// Asks the center, if anything is past this replica's limits and no such call is under way.
   void step();
@@ -61,6 +72,7 @@ class Expiry {
   Catalog& catalog_;
   Calls& calls_;
   Disk& disk_;
+  const Inheritance& inheritance_;
   std::map<Age, std::uint64_t> refused_;  ///< The bytes of each.
   SnapshotId passed_{};                   ///< All up to here are archived, or among the refused.
   std::uint64_t archived_bytes_ = 0;

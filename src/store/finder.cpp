@@ -90,7 +90,7 @@ void Finder::copy(const Want& want, std::function<void(bool, const Found&)> done
     done(true, {});
     return;
   }
-  if (!context_.siblings.empty() && blob_index_.must_wait_for_room(want.digest)) {
+  if (!context_.siblings.empty() && blob_index_.must_wait_for_room(want)) {
     blob_index_.read(want.digest, [this, want, done = std::move(done)](const Disk::Read& read) {
       if (read.blob && !blob_index_.close(want)) {
         store(want, *read.blob, done);  // It has a file here already.

@@ -78,6 +78,10 @@ void Follower::take(const Reply& page) {
   finished_ = sent_;
   healthy_ = page.healthy();
   carries_on_ = page.carries_on();
+  if (healthy_) {
+    owes_history_ = page.owes_history();
+    told_at_slot_ = context_.witness.position();
+  }
   excused_ = page.excused();
   if (excused_) {
     rows_.flush([](bool) {});

@@ -30,6 +30,11 @@ class Follower {
   [[nodiscard]] bool healthy() const { return healthy_; }
   /// It was healthy up to an amendment, and has lost nothing since.
   [[nodiscard]] bool carries_on() const { return carries_on_; }
+  /// By its last word since its place was last filled, it has yet to copy old solutions that too few others hold.
+  [[nodiscard]] bool owes_history() const {
+    return owes_history_ || told_at_slot_ < context_.witness.ousted_slot(sibling_) ||
+           context_.witness.is_vacant(sibling_);
+  }
   /// The sibling knew this replica on another host. By the end of a fresh poll it has fenced that process.
   [[nodiscard]] bool saw_a_move() const { return !supplanted_.empty(); }
 
@@ -54,7 +59,9 @@ class Follower {
   bool healthy_ = false;
   bool carries_on_ = false;
   bool excused_ = false;
-  std::set<std::uint64_t> supplanted_;  ///< Boots.
+  bool owes_history_ = false;
+  std::uint64_t told_at_slot_ = context_.witness.position();  ///< The ledger's length when that word came.
+  std::set<std::uint64_t> supplanted_;                        ///< Boots.
 };
 
 /// A poll of each sibling that begins no earlier than now. Those that others ask for later do not hold it up.

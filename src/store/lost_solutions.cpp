@@ -134,6 +134,9 @@ void LostSolutions::judge(const std::vector<Witness::Solution>& solutions, const
 }
 
 void LostSolutions::changed(const Record& record) {
+  if (!record.lost_blobs().empty() && !snapshot_of(record)) {
+    models_once_lost_.insert(to_digest(record.lost_blobs(0)));
+  }
   if (record.named_seal().empty() || (!record.lost() && record.lost_blobs().empty())) {
     return;
   }
@@ -151,6 +154,8 @@ Loss LostSolutions::summary() const {
   if (last_model_ && lacks_model(last_model_->second)) {
     loss.model = {last_model_->second, {.rank = catalog_.get(name_of(last_model_->second)).lost_at_rank()}};
   }
+  std::ranges::copy_if(models_once_lost_, std::back_inserter(loss.model_files),
+                       [this](const Digest& model) { return !blob_index_.at_hand(model); });
   return loss;
 }
 

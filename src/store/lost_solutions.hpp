@@ -66,6 +66,7 @@ class LostSolutions {
   std::map<SnapshotId, Witness::Solution> watched_;  ///< Those that are lost, or have no record.
   std::set<SnapshotId> lost_;
   std::map<std::string, Digest> lost_models_;                   ///< By the record's name.
+  std::set<Digest> models_once_lost_;                           ///< Their files, and not their records.
   std::optional<std::pair<std::uint64_t, Digest>> last_model_;  ///< With its slot.
   bool reviewing_ = false;
   std::uint64_t outside_changes_ = 0;

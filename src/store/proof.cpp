@@ -38,10 +38,13 @@ std::optional<std::vector<Indices>> Proof::timeout_report() const {
   if (!declared_after_slot_ || context_.witness.recovered_slot() <= *declared_after_slot_) {
     return std::nullopt;
   }
-  std::vector<Indices> excuses;
-  excuses.reserve(context_.center.replicas);
+  // The standbys of a takeover may be a majority, and none of them holds anything.
+  Indices vacant;
+  std::ranges::copy_if(std::views::iota(0U, context_.center.replicas), std::inserter(vacant, vacant.end()),
+                       [this](std::uint32_t replica) { return context_.witness.is_vacant(replica); });
+  std::vector<Indices> excuses(context_.center.replicas, vacant);
   for (std::uint32_t writer = 0; writer < context_.center.replicas; ++writer) {
-    excuses.push_back(context_.witness.declared(writer).excused);
+    excuses[writer].merge(context_.witness.declared(writer).excused);
   }
   return excuses;
 }

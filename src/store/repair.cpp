@@ -51,7 +51,9 @@ void Repair::copy_after(const std::string& key) {
       }
       lost_ = lost_ || (mending_ && was_held && !met && found.lacking.size() < context_.siblings.size());
       irreparable_so_far_ += was_held && !met && found.lost ? 1 : 0;
-      refusals_in_a_row_ = found.refused ? refusals_in_a_row_ + 1 : 0;
+      // The rest of the inheritance would wait too, unless an archive has it. But a lost file must not.
+      const bool is_full = found.waits_for_room && !was_held && !mending_ && !blob_index_.has_archive();
+      refusals_in_a_row_ = found.refused || is_full ? refusals_in_a_row_ + 1 : 0;
       copied(met);
     });
   }

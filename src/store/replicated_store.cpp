@@ -9,6 +9,7 @@
 #include "store/catch_up.hpp"
 #include "store/expiry.hpp"
 #include "store/garbage_collector.hpp"
+#include "store/inheritance.hpp"
 #include "store/losses.hpp"
 #include "store/majority.hpp"
 #include "store/notes.hpp"
@@ -55,11 +56,15 @@ class StoreOfThree final : public ReplicatedStore {
   StoreOfThree(Context context, Retention retention, Disk& disk, Link<center::StoreMessage>& link, Events events)
       : context_(std::move(context)),
         events_(std::move(events)),
+        disk_(disk),
         rows_(context_.runtime, disk),
-        blob_index_(context_, rows_, disk, [this] { return expiry_.detail_to_come(); },
-                    {.wanted = [this] { repair_.wake(); },
-                     .damaged = [this] { on_damage(); },
-                     .spared = [this](const std::string& digests) { spared_notes_.note_own(digests); }}),
+        blob_index_(
+            context_, rows_, disk,
+            {.detail_to_come = [this] { return expiry_.detail_to_come(); },
+             .is_inherited = [this](const std::string& name) { return inheritance_.includes(catalog_.get(name)); }},
+            {.wanted = [this] { repair_.wake(); },
+             .damaged = [this] { on_damage(); },
+             .spared = [this](const std::string& digests) { spared_notes_.note_own(digests); }}),
         catalog_(context_, rows_, blob_index_,
                  [this](const Record& before, const Record& after) {
                    split_votes_.changed(before, after);
@@ -85,7 +90,7 @@ class StoreOfThree final : public ReplicatedStore {
         repair_(context_, blob_index_, finder_, lost_files_),
         scrub_(context_, rows_, blob_index_),
         garbage_collector_(context_, rows_, blob_index_, disk),
-        expiry_(context_, retention, rows_, catalog_, calls_, disk),
+        expiry_(context_, retention, rows_, catalog_, calls_, disk, inheritance_),
         catch_up_(context_, {rows_, blob_index_, catalog_, calls_, finder_, followers_},
                   std::bind_front(&StoreOfThree::caught_up, this)),
         lost_solutions_(context_, catalog_, blob_index_, disk, finder_, regained_, salvage_) {
@@ -94,6 +99,7 @@ class StoreOfThree final : public ReplicatedStore {
     }
     for (const Record& model : catalog_.models()) {
       changed({}, model);
+      lost_solutions_.changed(model);
       regained_.watch_lost_blobs(model);
     }
     context_.runtime.after({}, [this] {
@@ -173,16 +179,28 @@ class StoreOfThree final : public ReplicatedStore {
     const center::StoredAttempt* attempt = find_attempt(record, seal.bytes());
     const auto is_held = [this](const std::string& blob) { return blob_index_.at_hand(to_digest(blob)); };
     return attempt != nullptr && record.expired() != Record::EVERYTHING && is_held(attempt->seal()) &&
+           (record.content().confirmed().empty() || is_held(record.content().confirmed())) &&
            std::ranges::all_of(attempt->kept(), is_held) &&
            (record.expired() == Record::DETAILS || std::ranges::all_of(attempt->expiring(), is_held));
   }
-  [[nodiscard]] bool lacks_saved_files() const override {
-    constexpr std::size_t most_wants = 1024;
-    const std::vector<Want> wants = blob_index_.wants("", most_wants);
-    return wants.size() == most_wants || std::ranges::any_of(wants, [this](const Want& want) {
-             return !blob_index_.at_hand(want.digest) &&
-                    (want.record.empty() || is_saved(catalog_.get(want.record), want.digest));
-           });
+  void find_lack(std::function<void(const Lack&)> done) override {
+    if (!disk_.has_archive()) {
+      context_.runtime.after({}, [this, done = std::move(done)] { done(lack(false)); });
+      return;
+    }
+    // No file has this name, so only an archive that answers can say so.
+    disk_.look_for_blobs({Digest()}, [this, done = std::move(done)](const std::vector<Disk::Presence>& found) {
+      done(lack(found.at(0) == Disk::Presence::unknown));
+    });
+  }
+  [[nodiscard]] Indices awaited_copiers() const override {
+    Indices copiers;
+    for (const Follower& follower : followers_) {
+      if (follower.owes_history()) {
+        copiers.insert(follower.sibling());
+      }
+    }
+    return context_.center.replicas - copiers.size() < context_.center.majority() ? copiers : Indices();
   }
   void override_wait() override { catch_up_.override_wait(); }
 
@@ -333,6 +351,22 @@ class StoreOfThree final : public ReplicatedStore {
   }
 
  private:
+  [[nodiscard]] Lack lack(bool of_the_archive) const {
+    constexpr std::size_t most_wants = 1024;
+    const auto is_lacking = [this](const Want& want) {
+      return !blob_index_.at_hand(want.digest) &&
+             (want.record.empty() || is_saved(catalog_.get(want.record), want.digest));
+    };
+    const std::vector<Want> wants = blob_index_.wants("", most_wants);
+    Lack lack{.files = wants.size() == most_wants || std::ranges::any_of(wants, is_lacking), .archive = of_the_archive};
+    for (const Record& model : catalog_.models()) {
+      if (const Want want{model.name(), to_digest(model.content().confirmed())}; is_lacking(want)) {
+        lack.models.insert(want.digest);
+      }
+    }
+    return lack;
+  }
+
   void await_confirmation(SnapshotId snapshot, const Digest& submission, Duration waited, const Done& done) {
     const std::string confirmed = catalog_.get(name_of(snapshot)).content().confirmed();
     if (!confirmed.empty() || waited >= context_.patience) {
@@ -368,9 +402,10 @@ class StoreOfThree final : public ReplicatedStore {
   }
 
   void serve(std::uint32_t from, const Request& request, const std::vector<Blob>& blobs, const Respond& respond) {
-    if (request.has_pull() && excuses_.polled(from, request.pull())) {
-      server_.serve(from, request, blobs, [respond](Reply page) {
-        page.set_excused(true);
+    if (request.has_pull()) {
+      server_.serve(from, request, blobs, [this, respond, excused = excuses_.polled(from, request.pull())](Reply page) {
+        page.set_excused(excused);
+        page.set_owes_history(context_.owes_history);
         respond(std::move(page));
       });
       return;
@@ -412,6 +447,7 @@ class StoreOfThree final : public ReplicatedStore {
   void become_healthy() {
     context_.healthy = true;
     hosts_.begin_tenure(catch_up_.rests_on_all_replicas());
+    inheritance_.settle();
     catalog_.keep_ages();
     for (const Record& record : catalog_.undecided()) {
       changed({}, record);
@@ -452,6 +488,7 @@ class StoreOfThree final : public ReplicatedStore {
   }
 
   void keep_house() {
+    inheritance_.look_at_archive();
     expiry_.step();
     blob_index_.empty_trash();
     blob_index_.try_refused_again([this] {
@@ -463,10 +500,12 @@ class StoreOfThree final : public ReplicatedStore {
 
   Context context_;
   Events events_;
+  Disk& disk_;
   Rows rows_;
   Notes notes_{rows_};
   BlobIndex blob_index_;
   Catalog catalog_;
+  Inheritance inheritance_{context_, rows_, catalog_, blob_index_, disk_};
   SparedNotes spared_notes_{context_,
                             rows_,
                             catalog_,

@@ -63,6 +63,14 @@ struct Loss {
   std::uint64_t files = 0;  ///< Blobs that this replica held, and now finds at none. They may be of other solutions.
   /// The last model that the ledger names, if that is lost. It was the newest, unless another has reached this rank.
   std::optional<RankedModel> model;
+  std::vector<Digest> model_files;  ///< The models that are still listed, and whose files are lost.
+};
+
+/// What a replica cannot show that it holds, of all that it knows its center to have saved and not lost.
+struct Lack {
+  std::set<Digest> models;
+  bool files = false;    ///< Of any kind.
+  bool archive = false;  ///< It has just failed to answer.
 };
 
 struct Retention {
@@ -70,6 +78,7 @@ struct Retention {
   std::uint64_t detail_bytes = std::uint64_t{8} << 30;
   std::optional<Duration> solution_age;
   std::optional<std::uint64_t> solution_bytes;
+  bool is_a_standbys = false;  ///< So they may be out of date.
 };
 
 /// One center's replicated storage, at one replica. It needs no consensus: blobs never change, and the two values of
@@ -139,8 +148,9 @@ class ReplicatedStore {
   [[nodiscard]] virtual bool has_expired(SnapshotId snapshot) const = 0;
   /// This disk has all of that solution that has not expired, and that is not nothing.
   [[nodiscard]] virtual bool holds(SnapshotId snapshot, const Digest& seal) const = 0;
-  /// It knows of a confirmed blob that it has yet to copy.
-  [[nodiscard]] virtual bool lacks_saved_files() const = 0;
+  virtual void find_lack(std::function<void(const Lack&)> done) = 0;
+  /// The siblings that have yet to copy the center's history, if that leaves it on fewer than a majority.
+  [[nodiscard]] virtual Indices awaited_copiers() const = 0;
   /// An operator accepts the loss of what only the absent siblings hold. Any majority is then enough for this start.
   virtual void override_wait() = 0;
   /// For a run that another follows in the same process. Gives the end of its log of changes once that is synced, or

@@ -48,8 +48,12 @@ class Witness {
   [[nodiscard]] virtual Declaration declared(std::uint32_t replica) const = 0;
   /// It has declared something other than a recovery.
   [[nodiscard]] virtual bool caught_up_once(std::uint32_t replica) const = 0;
-  /// A takeover has shut its machine out, and no successor has caught up. So it holds nothing.
-  [[nodiscard]] virtual bool is_vacant(std::uint32_t replica) const = 0;
+  /// The slot of the last takeover that shut its machine out, or 0.
+  [[nodiscard]] virtual std::uint64_t ousted_slot(std::uint32_t replica) const = 0;
+  /// No successor of that has caught up. So it holds nothing.
+  [[nodiscard]] bool is_vacant(std::uint32_t replica) const {
+    return ousted_slot(replica) > 0 && !caught_up_once(replica);
+  }
   /// This replica's, while it waits to be decided.
   [[nodiscard]] virtual std::optional<Declaration> declaring() const = 0;
   /// Whether the snapshot was published with anything but this submission from this center, or without the center.

@@ -18,7 +18,8 @@ class ScriptedService : public node::ClientService {
   MOCK_METHOD(void, check_synced, (std::function<void(std::optional<node::UnreadyReason>)>), (override));
   MOCK_METHOD(void, check_health, (std::function<void(std::optional<node::UnreadyReason>)>), (override));
   MOCK_METHOD(node::Answer<node::Override>, override_wait, (bool, const std::vector<ReplicaId>&), (override));
-  MOCK_METHOD(node::Answer<node::SiteTakeover>, assess_takeover, (std::optional<std::uint64_t>), (override));
+  MOCK_METHOD(node::Answer<node::SiteTakeover>, hear_standby, (std::uint64_t), (override));
+  MOCK_METHOD(void, assess_takeover, (Answered<node::SiteTakeover>), (override));
   MOCK_METHOD(void, take_over, (bool, Answered<node::SiteTakeover>), (override));
   MOCK_METHOD(void, overview, (std::function<void(node::Overview)>), (override));
   MOCK_METHOD(void, model_ranks, (Answered<store::RankedModels>), (override));

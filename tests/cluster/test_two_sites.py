@@ -32,14 +32,16 @@ class Placed(Installed):
 
 
 class TwoSites(Deployment):
-    def __init__(self, program, folder, centers=3, replicas=3):
+    def __init__(
+        self, program, folder, centers=3, replicas=3, settings="", sizes="--buses 90 --ties 6 --contingencies 6"
+    ):
         hosts, primaries = centers * replicas, replicas // 2 + 1
         machines.build_network(hosts + primaries)
         (folder / "hosts").write_text("".join(f"host-{index}\n" for index in range(hosts)))
         names = "".join(f"{machines.address(index)} host-{index % hosts}\n" for index in range(hosts + primaries))
         (folder / "etc-hosts").write_text(names)
         subprocess.run(["mount", "--bind", folder / "etc-hosts", "/etc/hosts"], check=True)
-        study = synth(program, folder, f"--areas {centers} --buses 90 --ties 6 --contingencies 6")
+        study = synth(program, folder, f"--areas {centers} {sizes}")
         super().__init__(program, study, folder, "--hosts", folder / "hosts", "--replicas", replicas)
         for place, each in enumerate(self.replicas):
             machine = int(each.url.split("host-")[1].split(":")[0])
@@ -47,6 +49,7 @@ class TwoSites(Deployment):
         self.primary, self.backup = self.centers["area-1"][:primaries], self.centers["area-1"][-1]
         for replica in self.centers["area-1"]:
             replica.set("backup_replicas", list(range(primaries, replicas)))
+            replica.settings.write_text(replica.settings.read_text() + settings)
         self.standbys = [
             self.pack_for(hosts + each.index, each, folder / f"standby-{each.index}", "--standby")
             for each in self.primary

@@ -77,7 +77,7 @@ void Federation::install(ReplicaId id) {
                              .on_one_machine = on_one_machine_,
                              .hubs = std::move(hubs),
                              .protocols = programs_[id],
-                             .place = {backups_}},
+                             .place = {backups_, seat_files_[id]}},
         connections ? node::Replica::Ports{*connections, machine(id).disk(), *connections, siblings_.link(id)}
                     : node::Replica::Ports{machine(id), machine(id).disk(), peers_.link(id), siblings_.link(id)});
     const auto receive = [this, id, raw = replica.get()](ReplicaId from, const auto& envelope) {
@@ -93,7 +93,8 @@ void Federation::install(ReplicaId id) {
     siblings_.listen(id, receive);
     replica->subscribe(
         {.ready =
-             [this, id] {
+             [this, id, &ledger = replica->ledger()] {
+               seat_files_[id] = ledger.seat_claim().seated_at;
                amnesiacs_.erase(id);
                expect_caught_up(id);
              },
@@ -346,6 +347,7 @@ void Federation::lose_disk(ReplicaId id, simulation::SimulatedDisk::Image image)
 void Federation::replace_machine(ReplicaId id) {
   lose_disk(id);
   ++hosts_[id];
+  seat_files_.erase(id);
 }
 
 void Federation::cut_off(CenterId center) {

@@ -137,6 +137,7 @@ class Federation {
   std::vector<std::uint32_t> backups_;
   std::map<ReplicaId, std::uint64_t> hosts_;
   std::map<ReplicaId, ledger::Protocols> programs_;
+  std::map<ReplicaId, ledger::Slot> seat_files_;
   Connections::Directory connections_;
   std::map<ReplicaId, std::weak_ptr<node::Replica>> replicas_;
   std::map<CenterId, Model> models_;

@@ -13,6 +13,9 @@ namespace {
 using node::Answer;
 using node::SiteTakeover;
 using simulation::Machine;
+using ::testing::Contains;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
 
 constexpr CenterId home{1};
 constexpr std::array<ReplicaId, 2> primary{{{home, 0}, {home, 1}}};
@@ -45,12 +48,26 @@ class TwoSites : public Federation {
     node::ClientService& service = *services_.emplace_back(node::ClientService::create(*replica(backup)));
     const auto answer = std::make_shared<std::optional<Answer<SiteTakeover>>>();
     if (has_a_standby) {
-      std::ignore = service.assess_takeover(primary[0].index);
+      std::ignore = service.hear_standby(primary[0].index);
     }
     service.take_over(accepts_loss, [answer](Answer<SiteTakeover> given) { *answer = std::move(given); });
     EXPECT_TRUE(world().run_until([&] { return answer->has_value(); }, 20s));
     return answer->value_or(node::Refusal());
   }
+
+  Answer<SiteTakeover> dry_run(bool has_a_standby = true) {
+    node::ClientService& service =
+        *services_.emplace_back(node::ClientService::create(*replica(backup), [this] { return has_every_token; }));
+    const auto answer = std::make_shared<std::optional<Answer<SiteTakeover>>>();
+    if (has_a_standby) {
+      std::ignore = service.hear_standby(primary[0].index);
+    }
+    service.assess_takeover([answer](Answer<SiteTakeover> given) { *answer = std::move(given); });
+    EXPECT_TRUE(world().run_until([&] { return answer->has_value(); }, 20s));
+    return answer->value_or(node::Refusal());
+  }
+
+  [[nodiscard]] bool has_just_served() { return served_at > world().elapsed() - 1s; }
 
   void start_the_standbys() {
     has_standbys_ = true;
@@ -70,6 +87,7 @@ class TwoSites : public Federation {
 
   /// The last time that the primary site was sure of `latest`.
   Duration served_at{};
+  bool has_every_token = true;
 
  private:
   void use_the_primary() {
@@ -235,6 +253,183 @@ TEST(PrimarySite, StopsServingOnceItIsAloneOnlyIfThereIsABackupSite) {
     sites.world().heal();
     sites.world().run_for(5s);
     sites.publish(2);
+  }
+}
+
+TEST(PrimarySite, HasNoLeaseLeftAfterItsMachinesHaveSlept) {
+  TwoSites sites(1);
+  sites.at_the_primary(&Machine::pause);
+  sites.part_the_primary_from(sites.membership().replicas());
+  sites.world().run_for(30s);
+  for (const ReplicaId id : primary) {
+    sites.machine(id).have_slept(30s);
+    EXPECT_FALSE(sites.replica(id)->ledger().holds_lease());
+  }
+}
+
+TEST(PrimarySite, CountsNoSiblingForAStudyWithoutALease) {
+  TwoSites sites(1);
+  wire::CenterEnvelope envelope;
+  envelope.set_ledger_position(sites.replica(primary[1])->ledger().position());
+  EXPECT_TRUE(sites.replica(primary[0])->counts(primary[1], envelope));
+  sites.part_the_primary_from(sites.membership().replicas());
+  sites.world().run_for(13s);
+  EXPECT_FALSE(sites.replica(primary[0])->counts(primary[1], envelope));
+}
+
+TEST(CutOffCenter, ServesThroughRestartsOfEachReplica) {
+  TwoSites sites(1);
+  sites.cut_off(home);
+  for (const ReplicaId id : {backup, primary[0], backup, primary[1]}) {
+    sites.world().run_for(15s);
+    sites.machine(id).crash();
+    sites.world().run_for(3s);
+    sites.machine(id).start();
+    sites.world().run_for(30s);
+    EXPECT_TRUE(sites.has_just_served()) << "after a restart of replica " << id.index;
+  }
+}
+
+// Its last machine may still run, and take over.
+TEST(CutOffCenter, GetsNoLeaseFromABackupReplicaOnAnotherMachine) {
+  TwoSites sites(1);
+  sites.cut_off(home);
+  sites.replace_machine(backup);
+  sites.machine(backup).start();
+  sites.world().run_for(20s);
+  EXPECT_FALSE(sites.replica(primary[0])->ledger().holds_lease());
+}
+
+TEST(BackupSite, GivesNoLeaseAfterItsDiskHasForgottenATakeover) {
+  TwoSites sites(1);
+  const auto before = sites.machine(backup).disk().image();
+  sites.part_the_primary_from(sites.membership().replicas());
+  sites.allow_losses();
+  ASSERT_TRUE(std::get<SiteTakeover>(sites.take_over(true)).is_done());
+  sites.world().run_for(14s);
+  ASSERT_TRUE(sites.replica(backup)->ledger().counts(primary[0], sites.replica(backup)->ledger().position()));
+  sites.lose_disk(backup, before);
+  sites.world().heal();
+  sites.cut_off(home);
+  sites.machine(backup).start();
+  for (int second = 0; second < 30; ++second) {
+    sites.world().run_for(1s);
+    ASSERT_FALSE(sites.replica(primary[0])->ledger().holds_lease());
+  }
+}
+
+TEST(DryRun, IsRefusedAtABackupSiteThatIsCutOff) {
+  TwoSites sites(1);
+  EXPECT_THAT(std::get<SiteTakeover>(sites.dry_run()).losses, IsEmpty());
+  std::vector<ReplicaId> others = sites.membership().replicas();
+  std::erase(others, backup);
+  sites.world().partition(std::array{backup}, others);
+  sites.world().run_for(20s);
+  EXPECT_EQ(std::get<node::Refusal>(sites.dry_run()).obstacle, node::Obstacle::unavailable);
+}
+
+TEST(DryRun, NamesATokenThatTheBackupSiteLacks) {
+  TwoSites sites(1);
+  sites.has_every_token = false;
+  EXPECT_THAT(std::get<SiteTakeover>(sites.dry_run()).losses, Contains(HasSubstr("named token")));
+}
+
+TEST(DryRun, NamesAModelWithoutItsFileAndTheSolutionsThatNeedIt) {
+  TwoSites sites(1);
+  const peer::Published first = sites.outcome(1).published();
+  const Digest model =
+      Digest::from_bytes(std::ranges::find(first.areas(), raw(home), &peer::SealedArea::center)->model()).value();
+  sites.at_the_primary(&Machine::crash);
+  sites.machine(backup).disk().mislay(model);
+  sites.replica(backup)->store().fetch(model, [](const auto& /*fetched*/) {});
+  sites.world().run_for(5s);
+  const std::vector<std::string> losses = std::get<SiteTakeover>(sites.dry_run()).losses;
+  EXPECT_THAT(losses, Contains(HasSubstr("model " + model_version(model))));
+  EXPECT_THAT(losses, Contains(HasSubstr("solution 1 ")));
+}
+
+TEST(DryRun, NeedsAStandbyThoughAPlaceIsVacant) {
+  TwoSites sites(1);
+  sites.at_the_primary(&Machine::crash);
+  sites.allow_losses();
+  ASSERT_TRUE(std::get<SiteTakeover>(sites.take_over(true)).is_done());
+  sites.start_the_standbys();
+  sites.machine(primary[1]).crash();
+  ASSERT_TRUE(sites.world().run_until([&] { return sites.replica(backup)->ledger().caught_up_once(primary[0]); }, 30s));
+  EXPECT_THAT(std::get<node::Refusal>(sites.dry_run(false)).message, HasSubstr("no standby waits"));
+}
+
+TEST(RepeatedTakeover, TellsOfTheLossThatWasAccepted) {
+  TwoSites sites(1);
+  sites.part_the_primary_from({backup});
+  sites.world().run_for(10s);
+  sites.at_the_primary(&Machine::crash);
+  sites.allow_losses();
+  for (int run = 0; run < 2; ++run) {
+    const auto takeover = std::get<SiteTakeover>(sites.take_over(true));
+    EXPECT_TRUE(takeover.is_done());
+    EXPECT_THAT(takeover.losses,
+                Contains(::testing::AllOf(HasSubstr("token"), HasSubstr("audit"), HasSubstr("advisory"))));
+  }
+}
+
+/// Has the last replica take over, while the standbys of the first `standbys` wait.
+Answer<SiteTakeover> take_over_at(Federation& federation, node::ClientService& service, std::uint32_t standbys) {
+  for (std::uint32_t index = 0; index < standbys; ++index) {
+    std::ignore = service.hear_standby(index);
+  }
+  const auto answer = std::make_shared<std::optional<Answer<SiteTakeover>>>();
+  service.take_over(false, [answer](Answer<SiteTakeover> given) { *answer = std::move(given); });
+  EXPECT_TRUE(federation.world().run_until([&] { return answer->has_value(); }, 20s));
+  return answer->value_or(node::Refusal());
+}
+
+TEST(BackupSite, NeedsMoreThanHalfOfAnEvenCenter) {
+  Federation federation(1, {.centers = 3, .buses = 100, .outages = 12, .sizes = {4}, .backups = {2}});
+  federation.world().run_for(5s);
+  for (const std::uint32_t index : {0, 1, 3}) {
+    federation.machine({home, index}).crash();
+  }
+  const auto service = node::ClientService::create(*federation.replica(backup));
+  EXPECT_THAT(std::get<node::Refusal>(take_over_at(federation, *service, 1)).message, HasSubstr("no standby waits"));
+  EXPECT_TRUE(std::get<SiteTakeover>(take_over_at(federation, *service, 2)).is_done());
+}
+
+TEST(BackupSite, WaitsForTheTakerIfItsOtherReplicaHasLagged) {
+  constexpr ReplicaId taker{home, 3};
+  constexpr ReplicaId lagging{home, 4};
+  Federation federation(1, {.centers = 3, .replicas = 5, .buses = 100, .outages = 12, .backups = {3, 4}});
+  simulation::World& world = federation.world();
+  federation.publish(1);
+  std::vector<ReplicaId> others = federation.membership().replicas();
+  std::erase(others, lagging);
+  world.partition(std::array{lagging}, others);
+  center::Note note;
+  note.set_version(1);
+  bool is_saved = false;
+  federation.replica({home, 0})->store().write_note("test", note,
+                                                    [&](store::Saved saved) { is_saved = saved == store::Saved::yes; });
+  ASSERT_TRUE(world.run_until([&] { return is_saved; }, 20s));
+  for (const std::uint32_t index : {0, 1, 2}) {
+    federation.replace_machine({home, index});
+  }
+  federation.allow_losses();
+  const auto service = node::ClientService::create(*federation.replica(taker));
+  const auto takeover = std::get<SiteTakeover>(take_over_at(federation, *service, 3));
+  ASSERT_TRUE(takeover.is_done());
+  EXPECT_THAT(takeover.losses, IsEmpty());
+
+  federation.machine(taker).pause();
+  world.heal();
+  federation.each_replica_of(home, &Machine::start);
+  world.run_for(40s);
+  EXPECT_FALSE(federation.replica({home, 0})->store().serves());
+  federation.machine(taker).resume();
+  ASSERT_TRUE(federation.await_ready(30s));
+  world.run_for(10s);
+  EXPECT_THAT(federation.replica(taker)->ledger().declared(taker).excused(), IsEmpty());
+  for (const ReplicaId id : federation.membership().replicas_of(home)) {
+    EXPECT_EQ(federation.replica(id)->store().note("test").version(), 1);
   }
 }
 

@@ -35,6 +35,11 @@ class Machine final : public Runtime {
   /// Timers, messages and callbacks wait until `resume`, while the clock and the disk run on.
   void pause() { paused_ = up_; }
   void resume();
+  /// For a paused machine: it has slept for this long, so `now` has stood still.
+  void have_slept(Duration time) {
+    clock_offset_ -= time;
+    slept_ += time;
+  }
   void jump_wall_clock(Duration by) { wall_offset_ += by; }
   /// Fixes the next draw of `random`, to plant a bug or script a race.
   void rig_next_random(std::uint64_t value) { rigged_ = value; }
@@ -50,6 +55,7 @@ class Machine final : public Runtime {
   Duration spend(Duration work) { return processor_.spend(work); }
 
   [[nodiscard]] Instant now() const override;
+  [[nodiscard]] Duration since_boot() const override { return now().time_since_epoch() + slept_; }
   [[nodiscard]] WallTime wall_time() const override;
   std::uint64_t random() override;
   [[nodiscard]] double load() const override;
@@ -68,6 +74,7 @@ class Machine final : public Runtime {
   bool paused_ = false;
   std::uint64_t life_ = 0;
   Duration clock_offset_{};
+  Duration slept_{};
   Duration wall_offset_{};
   std::optional<std::uint64_t> rigged_;
   std::deque<Task> held_;

@@ -38,7 +38,7 @@ class SimulatedLedger {
     [[nodiscard]] bool caught_up_once(std::uint32_t replica) const override {
       return state().caught_up_once.contains(replica);
     }
-    [[nodiscard]] bool is_vacant(std::uint32_t /*replica*/) const override { return false; }
+    [[nodiscard]] std::uint64_t ousted_slot(std::uint32_t /*replica*/) const override { return 0; }
     [[nodiscard]] std::optional<Declaration> declaring() const override { return declaring_; }
     [[nodiscard]] bool published_without(SnapshotId snapshot, const Digest& submission) const override;
     [[nodiscard]] bool has_decided(SnapshotId snapshot) const override {

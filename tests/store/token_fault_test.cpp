@@ -149,9 +149,9 @@ class TokenWorkload {
       }
       return link.connected(to);
     };
-    auto access = std::make_shared<node::Access>(config, center_.machine(at), store, send);
+    auto access = std::make_shared<node::Access>(config, center_.machine(at), store, send, &Duration::max);
     network_.listen(config.self, [receiver = access.get()](ReplicaId from, const center::AccessMessage& message) {
-      receiver->receive(from, message.SerializeAsString());
+      receiver->receive(from, message.SerializeAsString(), true);
     });
     return access;
   }

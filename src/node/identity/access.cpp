@@ -40,12 +40,14 @@ std::vector<ReplicaId> siblings_of(const NodeConfig& config) {
 
 }  // namespace
 
-Access::Access(const NodeConfig& config, Runtime& runtime, store::ReplicatedStore& store, SiblingPoll::Send send)
+Access::Access(const NodeConfig& config, Runtime& runtime, store::ReplicatedStore& store, SiblingPoll::Send send,
+               std::function<Duration()> lease_end)
     : self_(config.self),
       majority_(config.center().majority()),
       runtime_(runtime),
       store_(store),
       poll_(siblings_of(config), runtime, std::move(send)),
+      lease_end_(std::move(lease_end)),
       tokens_(named_tokens_file(config.keys_dir, config.self.index)) {
   has_heard_all_ = poll_.siblings().empty();
   runtime_.after({}, [this] { keep_sharing(); });
@@ -56,9 +58,13 @@ Access::Access(const NodeConfig& config, Runtime& runtime, store::ReplicatedStor
   });
 }
 
-void Access::receive(ReplicaId from, const std::string& bytes) {
+void Access::receive(ReplicaId from, const std::string& bytes, bool counts) {
   center::AccessMessage message;
   if (!message.ParseFromString(bytes)) {
+    return;
+  }
+  if (!counts) {
+    take_withdrawals(from, std::move(message));
     return;
   }
   const bool has_saved_tokens = message.has_tokens() && tokens_.merge(message.tokens());
@@ -75,6 +81,20 @@ void Access::receive(ReplicaId from, const std::string& bytes) {
     answer.set_list_digest(tokens_.digest().bytes());
     *answer.mutable_tokens() = message.list_digest() == answer.list_digest() ? center::NamedTokens() : tokens_.all();
     poll_.answer(from, message, std::move(answer));
+  }
+}
+
+void Access::take_withdrawals(ReplicaId from, center::AccessMessage message) {
+  center::NamedTokens withdrawn;
+  std::ranges::copy_if(message.tokens().tokens(),
+                       google::protobuf::RepeatedFieldBackInserter(withdrawn.mutable_tokens()),
+                       [](const center::NamedToken& token) { return token.withdrawn_at_us() != 0; });
+  tokens_.merge(withdrawn);
+  message.clear_tokens();  // Either way it is an abstention.
+  if (message.is_answer()) {
+    poll_.take_answer(from, std::move(message));
+  } else {
+    poll_.answer(from, message, {});
   }
 }
 
@@ -137,13 +157,13 @@ void Access::ask_for_news() {
   const auto end_turn = within(longest_turn, runtime_, [this](store::Saved) {
     runtime_.after(pause_between_questions, [this] { ask_for_news(); });
   });
-  compare_lists(majority_ - 1, [this, end_turn, asked_at = runtime_.now(),
+  compare_lists(majority_ - 1, [this, end_turn, asked_at = runtime_.since_boot(),
                                 waiting = std::exchange(awaiting_news_, {})](const SiblingPoll::Answers& answers) {
     const bool by_majority = answers.size() + 1 >= majority_;
     has_heard_majority_ = has_heard_majority_ || by_majority;
     review();
     if (by_majority) {
-      fresh_until_ = std::max(fresh_until_.load(), asked_at + news_are_fresh_for);
+      fresh_until_ = std::max(fresh_until_.load(), std::min(asked_at + news_are_fresh_for, lease_end_()));
     }
     for (const auto& done : waiting) {
       done(by_majority && has_caught_up_);

@@ -24,9 +24,12 @@ namespace tieline::node {
 /// restored data folder has only the tokens in force that its siblings give it.
 class Access {
  public:
-  Access(const NodeConfig& config, Runtime& runtime, store::ReplicatedStore& store, SiblingPoll::Send send);
+  /// `lease_end` is the ledger's.
+  Access(const NodeConfig& config, Runtime& runtime, store::ReplicatedStore& store, SiblingPoll::Send send,
+         std::function<Duration()> lease_end);
 
-  void receive(ReplicaId from, const std::string& bytes);
+  /// Unless the sender `counts`, as the ledger says, only its withdrawals are taken.
+  void receive(ReplicaId from, const std::string& bytes, bool counts);
 
   /// Any thread may call these three.
   [[nodiscard]] const NamedTokens& tokens() const { return tokens_; }
@@ -34,10 +37,12 @@ class Access {
     return has_caught_up_ && (has_heard_all_ || role != Role::admin);
   }
   /// Whether a majority has lately shown its lists. A replica that is cut off must take no token that they have ended.
-  [[nodiscard]] bool has_fresh_news() const { return runtime_.now() < fresh_until_.load(); }
+  [[nodiscard]] bool has_fresh_news() const { return runtime_.since_boot() < fresh_until_.load(); }
 
   /// Until then, a majority's lists may lack a confirmed token.
   [[nodiscard]] bool has_caught_up() const { return has_caught_up_; }
+  /// By the notes that this replica has, its list lacks no token that was confirmed.
+  [[nodiscard]] bool has_every_token() const { return has_caught_up_ && missing("").empty(); }
   /// What one run hands on to the next in the same process, which has forgotten nothing.
   [[nodiscard]] bool has_heard_all() const { return has_heard_all_ && tokens_.failure().empty(); }
   void carry_on_having_heard_all() { has_heard_all_ = true; }
@@ -63,6 +68,7 @@ class Access {
   [[nodiscard]] std::vector<std::string> warnings() const;
 
  private:
+  void take_withdrawals(ReplicaId from, center::AccessMessage message);
   /// For a sibling that was cut off, or has lost its list.
   void keep_sharing();
   void ask_for_news();
@@ -78,6 +84,7 @@ class Access {
   Runtime& runtime_;
   store::ReplicatedStore& store_;
   SiblingPoll poll_;
+  std::function<Duration()> lease_end_;
   NamedTokens tokens_;
   bool has_heard_majority_ = false;
   std::set<ReplicaId> heard_;
@@ -85,7 +92,7 @@ class Access {
   bool is_asking_ = false;
   std::atomic<bool> has_heard_all_ = false;
   std::atomic<bool> has_caught_up_ = false;
-  std::atomic<Instant> fresh_until_ = Instant::min();
+  std::atomic<Duration> fresh_until_ = Duration::min();  ///< By Runtime::since_boot.
   AuditLog log_{runtime_, store_};
 };
 

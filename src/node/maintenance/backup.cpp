@@ -41,6 +41,16 @@ ledger::rows::Head head_in(store::Database& rows) {
   return ledger::decode_row(rows.get(ledger::head_key).value_or(""), head) ? head : ledger::rows::Head();
 }
 
+/// With that seat, any machine would pass for the one that a later takeover has shut out. That has its seat file.
+std::vector<Disk::Write> forget_own_seat(store::Database& rows) {
+  ledger::rows::Head head = head_in(rows);
+  if (head.own_seat_slot() == 0) {
+    return {};
+  }
+  head.clear_own_seat_slot();
+  return {{std::string(ledger::head_key), ledger::encode_row(head)}};
+}
+
 void require_same_ledger(store::Database& archived, store::Database& present) {
   const ledger::rows::Head earlier = head_in(archived);
   if (const std::uint64_t position = head_in(present).position(); position < earlier.position()) {
@@ -144,7 +154,8 @@ store::Copied back_up(const DataConfig& config, const std::filesystem::path& bac
 store::Copied restore(const DataConfig& config, const std::filesystem::path& backup) {
   store::require_backup_of(backup, owner_of(config));
   require_same_federation(config, backup);
-  return store::restore(backup, folders_of(config), owner_of(config), parts_published_by(config.self.center));
+  return store::restore(backup, folders_of(config), owner_of(config), parts_published_by(config.self.center),
+                        forget_own_seat);
 }
 
 store::Archived move_to_archive(const DataConfig& config, const std::filesystem::path& archive, std::uint64_t keep) {

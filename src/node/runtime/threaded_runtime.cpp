@@ -60,6 +60,12 @@ void ThreadedRuntime::check_thread() const {
   check(owner == std::thread::id() || owner == std::this_thread::get_id(), "protocol code runs on the protocol thread");
 }
 
+Duration ThreadedRuntime::since_boot() const {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
 std::uint64_t ThreadedRuntime::random() {
   check_thread();
   return random_();

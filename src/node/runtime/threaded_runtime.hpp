@@ -31,6 +31,7 @@ class ThreadedRuntime final : public Runtime, private SpareThreads {
   ~ThreadedRuntime() override { join_workers(); }
 
   [[nodiscard]] Instant now() const override { return std::chrono::steady_clock::now(); }
+  [[nodiscard]] Duration since_boot() const override;
   [[nodiscard]] WallTime wall_time() const override { return clock_.now({}); }
   [[nodiscard]] WallTime surely_past() const override { return clock_.surely_past({}); }
   std::uint64_t random() override;

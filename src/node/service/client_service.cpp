@@ -114,15 +114,10 @@ class ReplicaService final : public ClientService {
     return node::override_wait(context_, dry_run, unvouched);
   }
 
-  Answer<SiteTakeover> assess_takeover(std::optional<std::uint64_t> standby) override {
-    if (standby && *standby < context_.membership.at(context_.self.center).replicas) {
-      standbys_[static_cast<std::uint32_t>(*standby)] = context_.runtime.now();
-    }
-    return node::assess_takeover(context_, held_, standbys_);
-  }
-
+  Answer<SiteTakeover> hear_standby(std::uint64_t replica) override { return backup_site_.hear_standby(replica); }
+  void assess_takeover(Answered<SiteTakeover> done) override { backup_site_.assess(done); }
   void take_over(bool accepts_loss, Answered<SiteTakeover> done) override {
-    node::take_over(context_, held_, standbys_, watermark_, accepts_loss, done);
+    backup_site_.take_over(accepts_loss, done);
   }
 
   void overview(std::function<void(Overview)> done) override {
@@ -648,7 +643,7 @@ class ReplicaService final : public ClientService {
   Diagnoses diagnoses_;
   ReadWatermark watermark_;
   HeldSolutions held_{context_};
-  Standbys standbys_;
+  BackupSite backup_site_{context_, held_, watermark_};
   RecentOutcomes recent_{context_.ledger};
   Instant followed_until_ = Instant::min();
   std::deque<round::Timeline> timelines_;  ///< Newest first.
@@ -660,12 +655,12 @@ std::unique_ptr<ClientService> ClientService::create(Context context) {
   return std::make_unique<ReplicaService>(std::move(context));
 }
 
-std::unique_ptr<ClientService> ClientService::create(Replica& replica) {
+std::unique_ptr<ClientService> ClientService::create(Replica& replica, std::function<bool()> has_every_token) {
   const Replica::Setup& setup = replica.setup();
   auto service = create({setup.self, setup.membership, setup.center_key, setup.settings.physics, replica.runtime(),
                          replica.ledger(), replica.store(), replica.model_cache(), replica.rounds(),
                          std::bind_front(&Replica::connected, &replica), std::bind_front(&Replica::stopped, &replica),
-                         std::bind_front(&Replica::welcome, &replica)});
+                         std::bind_front(&Replica::welcome, &replica), std::move(has_every_token)});
   replica.subscribe({.decided = std::bind_front(&ClientService::decided, service.get()),
                      .refused = std::bind_front(&ClientService::refused, service.get()),
                      .finished = std::bind_front(&ClientService::finished, service.get())});

@@ -189,6 +189,7 @@ struct Override {
 
 /// Of a center by its backup site.
 struct SiteTakeover {
+  ReplicaId taker;
   std::vector<ReplicaId> shuts_out;
   std::vector<ReplicaId> vacant;  ///< Those that are shut out, and whose successors have yet to catch up.
   std::vector<std::string> losses;
@@ -246,11 +247,12 @@ class ClientService {
     std::function<bool(ReplicaId)> connected;  ///< As Link::connected, for any replica of the federation.
     std::function<bool(ReplicaId)> stopped;    ///< As Link::stopped.
     std::function<Welcome()> welcome;
+    std::function<bool()> has_every_token;  ///< As in Access. Empty where there are no named tokens.
   };
 
   static std::unique_ptr<ClientService> create(Context context);
   /// A client service that hears the replica's events by itself. Both must last for as long as the ports call back.
-  static std::unique_ptr<ClientService> create(Replica& replica);
+  static std::unique_ptr<ClientService> create(Replica& replica, std::function<bool()> has_every_token = {});
 
   virtual ~ClientService() = default;
 
@@ -270,8 +272,9 @@ class ClientService {
   /// Lets this start go on without the absent siblings, at the risk of what only they hold.
   /// The `unvouched` siblings answer, and will be let in.
   virtual Answer<Override> override_wait(bool dry_run, const std::vector<ReplicaId>& unvouched) = 0;
-  /// See site_takeover.hpp. A standby that asks gives its replica's number.
-  virtual Answer<SiteTakeover> assess_takeover(std::optional<std::uint64_t> standby) = 0;
+  /// For these three, see site_takeover.hpp.
+  virtual Answer<SiteTakeover> hear_standby(std::uint64_t replica) = 0;
+  virtual void assess_takeover(Answered<SiteTakeover> done) = 0;
   virtual void take_over(bool accepts_loss, Answered<SiteTakeover> done) = 0;
   virtual void overview(std::function<void(Overview)> done) = 0;
 

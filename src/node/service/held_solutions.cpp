@@ -41,12 +41,16 @@ std::optional<ledger::Entry> HeldSolutions::newest() {
   return newest_;
 }
 
-std::vector<SnapshotId> HeldSolutions::lacking() const {
+std::vector<SnapshotId> HeldSolutions::lacking(const std::set<Digest>& absent_models) const {
   std::vector<SnapshotId> snapshots;
   for (const ledger::Entry& entry :
        context_.ledger.entries(before(context_.ledger.position(), recent_slots), recent_slots)) {
     const SnapshotId snapshot{entry.record.published().snapshot()};
-    if (!holds(entry).value_or(true) && !context_.store.has_lost(snapshot) && !context_.store.has_expired(snapshot)) {
+    const bool lacks_model = std::ranges::any_of(entry.record.published().areas(), [&](const peer::SealedArea& area) {
+      return absent_models.contains(Digest::from_bytes(area.model()).value());
+    });
+    if ((lacks_model || !holds(entry).value_or(true)) && !context_.store.has_lost(snapshot) &&
+        !context_.store.has_expired(snapshot)) {
       snapshots.push_back(snapshot);
     }
   }

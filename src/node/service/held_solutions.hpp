@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "node/service/client_service.hpp"
@@ -14,8 +15,9 @@ class HeldSolutions {
   explicit HeldSolutions(const ClientService::Context& context) : context_(context) {}
 
   [[nodiscard]] std::optional<ledger::Entry> newest();
-  /// Of the recent ones, oldest first. Those that the whole center has lost already are left out.
-  [[nodiscard]] std::vector<SnapshotId> lacking() const;
+  /// Of the recent ones, oldest first, with those that need one of the `absent_models`. Those that the whole center has
+  /// lost already are left out.
+  [[nodiscard]] std::vector<SnapshotId> lacking(const std::set<Digest>& absent_models) const;
 
  private:
   /// Nothing unless the entry is a solution with a part of this center's.

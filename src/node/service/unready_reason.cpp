@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
 
 #include "node/settings/federation_config.hpp"
 
@@ -11,21 +10,27 @@ namespace tieline::node {
 namespace {
 
 constexpr std::string_view without_lease =
-    "it hears neither its backup site nor most other centers, so the backup site may have taken over";
+    "the backup site may have taken over. Most other centers are out of reach, and that site is silent, or has been "
+    "down and cannot know without them";
 
-/// The siblings that its storage or its ledger waits for.
+/// The siblings that its ledger waits for, or else its storage.
+///
+/// Without a lease the store hears no sibling, and there is none before the ledger runs. So who runs is for the ledger
+/// to say, and with two sites it always hears those that do.
 std::vector<ReplicaId> absent_siblings(const ClientService::Context& context) {
-  std::set<ReplicaId> absent;
-  if (!context.store.serves()) {
+  std::vector<ReplicaId> absent;
+  if (!context.ledger.enrolled()) {
+    std::ranges::copy_if(context.ledger.absent(), std::back_inserter(absent),
+                         [&](ReplicaId replica) { return replica.center == context.self.center; });
+  } else if (!context.store.serves()) {
     for (const std::uint32_t index : context.store.wait().absent) {
-      absent.insert({context.self.center, index});
+      if (const ReplicaId sibling{context.self.center, index};
+          context.ledger.backups().empty() || !context.ledger.hears(sibling)) {
+        absent.push_back(sibling);
+      }
     }
   }
-  if (!context.ledger.enrolled()) {
-    std::ranges::copy_if(context.ledger.absent(), std::inserter(absent, absent.end()),
-                         [&](ReplicaId replica) { return replica.center == context.self.center; });
-  }
-  return {absent.begin(), absent.end()};
+  return absent;
 }
 
 /// A further sentence, or nothing. One replica cannot tell an adoption that is to come from one that all have lost.
@@ -79,6 +84,7 @@ UnreadyReason unready_reason_of(const ClientService::Context& context) {
                          [&](ReplicaId replica) { return replica.center != context.self.center; });
   }
   if (unready_reason.awaited.empty()) {
+    unready_reason.message += context.ledger.holds_lease() ? "" : ". It has no lease from its backup site yet";
     unready_reason.message += lack_of_room(context) + charter_ahead(context);
     return unready_reason;
   }
@@ -144,14 +150,14 @@ Answer<Override> override_wait(const ClientService::Context& context, bool dry_r
   }
   if (!context.store.serves()) {
     result.risks.push_back(fmt::format(
-        "Models, submissions and this center's part of solutions that only {} still holds would be lost, and a "
+        "This center's part of any solution that only {} still holds would be lost, and a "
         "second content could be confirmed for such a snapshot ID. If this replica has moved, and its old machine "
-        "still runs beside them, "
-        "they would go on giving an old solution as the latest.",
+        "still runs beside them, they would go on giving an old solution as the latest.",
         absent));
-    result.risks.emplace_back(
-        "So would forecasts, the advisory setting, entries of the audit log, new tokens and withdrawals. A withdrawn "
-        "token could then work again, so check the list of `tieline token` afterwards.");
+    result.risks.push_back(
+        fmt::format("So would any {}. A withdrawn token could then work again, so check the list of `tieline token` "
+                    "afterwards.",
+                    kinds_of_writes));
     if (const std::string obstacle = context.store.wait().obstacle; !obstacle.empty()) {
       result.risks.push_back(fmt::format("What is known: {}.", obstacle));
     }

@@ -6,6 +6,11 @@
 
 namespace tieline::node {
 
+/// All that a center confirms, for the lists of what may be lost. It follows "any".
+inline constexpr std::string_view kinds_of_writes =
+    "model, submission, forecast, advisory setting, acknowledgement, held approval, end of a study, entry of the audit "
+    "log, new token or withdrawal";
+
 /// For a replica that is not healthy.
 UnreadyReason unready_reason_of(const ClientService::Context& context);
 /// For a healthy one whose siblings have not answered.

@@ -8,9 +8,11 @@
 #include "base/check.hpp"
 #include "base/files.hpp"
 #include "store/disk/archive.hpp"
+#include "store/disk/blob_files.hpp"
 #include "store/disk/data_folder.hpp"
 #include "store/disk/destination.hpp"
 #include "store/disk/file.hpp"
+#include "store/inheritance.hpp"
 #include "store/losses.hpp"
 
 namespace tieline::store {
@@ -31,6 +33,33 @@ void require_vacant(const fs::path& folder) {
     throw InputError(
         fmt::format("{} is not empty, and nothing is ever overwritten: move its content aside", folder.string()));
   }
+}
+
+void amend(const fs::path& copy, const std::function<std::vector<Disk::Write>(Database&)>& changes) {
+  if (Database rows(copy / "rows.db", Database::Access::amend); !rows.commit(changes(rows))) {
+    throw std::runtime_error("the rows of the copy cannot be written");
+  }
+  read_back_rows(copy);
+}
+
+/// A copy folds the archive into its own blobs. By this row, no limit erases them once it is restored.
+Disk::Write late_note(SnapshotId last_archived) {
+  const Record note = archived_up_to(last_archived);
+  return {full_key(Table::late, note.name()), note.SerializeAsString()};
+}
+
+SnapshotId last_archived(Database& rows, const fs::path& archive) {
+  SnapshotId last{parse_row<Record>(rows.get(late_note({}).key).value_or("")).note().version()};
+  if (fs::is_symlink(archive)) {
+    for_each_record(rows, [&](const Record& record) {
+      std::error_code away;
+      if (const auto seal = Digest::from_bytes(record.named_seal());
+          seal && *snapshot_of(record) > last && fs::exists(blob_path(archive / "blobs", *seal), away)) {
+        last = *snapshot_of(record);
+      }
+    });
+  }
+  return last;
 }
 
 /// `finish` is given the copy, before that has its name.
@@ -97,6 +126,7 @@ Copied back_up(const Folders& folders, const fs::path& backup, std::string_view 
           "have expired. Mount it; if it is lost, remove {}. To do without those files, pass --allow-incomplete 1",
           folders.archive.string()));
     }
+    amend(copy, [&](Database& rows) { return std::vector{late_note(last_archived(rows, folders.archive))}; });
     FileBatch files = files_of_a_copy();
     files.write(copy / charter_copy, charter);
     files.write(copy / owner_file, owner);
@@ -116,12 +146,23 @@ void require_backup_of(const fs::path& backup, std::string_view owner) {
   }
 }
 
-Copied restore(const fs::path& backup, const Folders& folders, std::string_view owner, const ReadLedger& read_ledger) {
+Copied restore(const fs::path& backup, const Folders& folders, std::string_view owner, const ReadLedger& read_ledger,
+               const std::function<std::vector<Disk::Write>(Database&)>& forget_machine) {
   require_backup_of(backup, owner);
   const CopyPlan plan{.from = {.data = backup},
                       .already_archived = is_archive_of(folders.archive, owner) ? folders.archive : fs::path(),
                       .read_ledger = read_ledger};
-  return copy_whole(plan, folders.data, [](const fs::path& copy, const Copied&) {
+  return copy_whole(plan, folders.data, [&](const fs::path& copy, const Copied&) {
+    amend(copy, [&](Database& rows) {
+      std::vector<Disk::Write> writes = forget_machine(rows);
+      writes.push_back({full_key(Table::position, inheritance_key), std::nullopt});
+      // A backup by release 0.9.0 or earlier does not say which of its solutions were archived, so any may have been.
+      const auto head = parse_row<center::StoreHead>(rows.get(full_key(Table::head, "")).value_or(""));
+      if (const Disk::Write all = late_note(SnapshotId{head.latest_published()}); !rows.get(all.key)) {
+        writes.push_back(all);
+      }
+      return writes;
+    });
     write_file(copy / restored_mark, read_rows(copy)->get(accounted_row()).value_or(""), FileMode::owner_only);
   });
 }

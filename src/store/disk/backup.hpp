@@ -27,8 +27,11 @@ Copied back_up(const Folders& folders, const std::filesystem::path& backup, std:
                const ReadLedger& read_ledger, std::size_t allowed_incomplete, std::string_view charter);
 /// Blobs that the archive has stay there. What is left of a backup that
 /// has been damaged is still worth having, so that is no failure.
+///
+/// It brings the center's data, and not what was true only of one machine or disk. `forget_machine` gives the changes
+/// that take that out of the ledger's rows.
 Copied restore(const std::filesystem::path& backup, const Folders& folders, std::string_view owner,
-               const ReadLedger& read_ledger);
+               const ReadLedger& read_ledger, const std::function<std::vector<Disk::Write>(Database&)>& forget_machine);
 /// Whether the data folder has been restored, and no release has served from it since. `disk` has its rows.
 bool is_just_restored(const std::filesystem::path& data, const Disk& disk);
 
