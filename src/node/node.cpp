@@ -232,7 +232,8 @@ Transport::Delivery Node::delivery() {
       .from_peer = receive,
       .from_sibling =
           [this, receive](ReplicaId from, wire::CenterEnvelope envelope) {
-            envelope.has_access() ? access_.receive(from, envelope.access(), replica_.counts(from, envelope)) : receive(from, std::move(envelope));
+            envelope.has_access() ? access_.receive(from, envelope.access(), replica_.counts(from, envelope))
+                                  : receive(from, std::move(envelope));
           },
       .greeter = std::make_shared<LedgerGreeter>(
           config_, seat_file_.claim(), activated_on_disk_, [this]() -> ledger::Ledger& { return replica_.ledger(); },

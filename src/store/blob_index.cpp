@@ -4,9 +4,6 @@ namespace tieline::store {
 namespace {
 
 constexpr std::size_t erasures_per_sweep = 256;
-constexpr std::uint64_t most_room_for_new_solutions = std::uint64_t{1} << 30;
-/// A disk that only just holds a short history should still get all of it.
-constexpr std::uint64_t history_per_room_left = 16;
 
 }  // namespace
 
@@ -186,14 +183,14 @@ bool BlobIndex::let_expire(const Want& want) {
 
 bool BlobIndex::must_wait_for_room(const Want& want) const {
   const auto lacks_room = [this](std::uint64_t bytes) { return !rows_.has_room(bytes / 2); };  // Rows take twice that.
-  const std::uint64_t solutions = rows_.read<center::StoreHead>(Table::head, "").solution_bytes();
   if (is_only_spared(state(want.digest))) {
     // Without an archive, all solutions may have yet to be copied here.
+    const std::uint64_t solutions = rows_.read<center::StoreHead>(Table::head, "").solution_bytes();
     return lacks_room(std::min(solutions, most_room_for_new_solutions) + (has_archive() ? 0 : solutions) +
                       ask_.detail_to_come());
   }
-  return !want.record.empty() && ask_.is_inherited(want.record) &&
-         lacks_room(std::min(solutions / history_per_room_left, most_room_for_new_solutions));
+  const std::optional<std::uint64_t> left_free = want.record.empty() ? std::nullopt : ask_.room_to_leave(want.record);
+  return left_free && lacks_room(*left_free);
 }
 
 std::vector<Want> BlobIndex::wants(std::string_view after, std::size_t limit) const {

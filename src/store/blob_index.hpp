@@ -12,6 +12,9 @@
 
 namespace tieline::store {
 
+/// What a copy of old files leaves free at most, beside the room for detail.
+constexpr std::uint64_t most_room_for_new_solutions = std::uint64_t{1} << 30;
+
 /// A blob that this replica should hold, and may lack.
 struct Want {
   std::string record;  ///< Empty for a blob that was found damaged.
@@ -45,8 +48,8 @@ class BlobIndex {
   };
 
   struct Questions {
-    std::function<std::uint64_t()> detail_to_come;                ///< The bytes by which detail may yet grow.
-    std::function<bool(const std::string& record)> is_inherited;  ///< See Inheritance.
+    std::function<std::uint64_t()> detail_to_come;  ///< The bytes by which detail may yet grow.
+    std::function<std::optional<std::uint64_t>(const std::string& record)> room_to_leave;  ///< See Inheritance.
   };
 
   BlobIndex(const Context& context, Rows& rows, Disk& disk, Questions questions, Events events)

@@ -12,6 +12,16 @@ constexpr std::string_view archived_note = "archived";
 constexpr std::size_t solutions_per_step = 256;
 constexpr Duration step_interval = std::chrono::milliseconds(10);
 
+/// A third of what is free, and on a disk of any usual size `most_room_for_new_solutions`.
+std::uint64_t room_for_new_solutions(const Rows& rows) {
+  constexpr std::uint64_t least = 4096;
+  std::uint64_t bytes = most_room_for_new_solutions;
+  while (bytes > least && !rows.has_room(3 * bytes / 2)) {  // Rows take twice their size.
+    bytes -= bytes / 8;
+  }
+  return bytes;
+}
+
 }  // namespace
 
 Record archived_up_to(SnapshotId solution) {
@@ -24,20 +34,26 @@ Record archived_up_to(SnapshotId solution) {
 Inheritance::Inheritance(const Context& context, Rows& rows, Catalog& catalog, const BlobIndex& blob_index, Disk& disk)
     : context_(context), rows_(rows), catalog_(catalog), blob_index_(blob_index), disk_(disk) {
   if (const std::optional<std::string> row = rows.get(Table::position, inheritance_key)) {
-    constexpr std::size_t size = sizeof(SnapshotId);
-    bounds_ = {SnapshotId{from_sortable(row->substr(0, size))}, SnapshotId{from_sortable(row->substr(size))}};
+    constexpr std::size_t size = sizeof(std::uint64_t);
+    const auto number = [&](std::size_t place) { return from_sortable(row->substr(place * size, size)); };
+    bounds_ = {SnapshotId{number(0)}, SnapshotId{number(1)}};
+    room_to_leave_ = number(2);
+  } else {
+    room_to_leave_ = room_for_new_solutions(rows);
   }
 }
 
 void Inheritance::settle() {
   if (!bounds_) {
     bounds_ = {SnapshotId{catalog_.head().latest_published()}, noted()};
-    rows_.put(Table::position, inheritance_key, sortable(raw(bounds_->latest)) + sortable(raw(bounds_->archived)));
+    rows_.put(Table::position, inheritance_key,
+              sortable(raw(bounds_->latest)) + sortable(raw(bounds_->archived)) + sortable(room_to_leave_));
   }
 }
 
-bool Inheritance::includes(const Record& record) const {
-  return record.decided() && (!bounds_ || snapshot_of(record) <= bounds_->latest);
+std::optional<std::uint64_t> Inheritance::room_to_leave(const Record& record) const {
+  const bool is_inherited = record.decided() && (!bounds_ || snapshot_of(record) <= bounds_->latest);
+  return is_inherited ? std::optional(room_to_leave_) : std::nullopt;
 }
 
 SnapshotId Inheritance::noted() const {

@@ -27,7 +27,8 @@ class Inheritance {
   /// Raises the note, if this replica's archive has gone further.
   void look_at_archive();
 
-  [[nodiscard]] bool includes(const Record& record) const;
+  /// The bytes that must stay free if a blob of this record is to be copied. Nothing unless that is inherited.
+  [[nodiscard]] std::optional<std::uint64_t> room_to_leave(const Record& record) const;
   [[nodiscard]] bool was_archived(SnapshotId snapshot) const { return !bounds_ || snapshot <= bounds_->archived; }
 
  private:
@@ -45,6 +46,7 @@ class Inheritance {
   const BlobIndex& blob_index_;
   Disk& disk_;
   std::optional<Bounds> bounds_;
+  std::uint64_t room_to_leave_ = 0;
   std::optional<std::uint64_t> looked_at_change_;  ///< See Disk::outside_changes.
   bool is_looking_ = false;
 };

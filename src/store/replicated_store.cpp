@@ -58,13 +58,13 @@ class StoreOfThree final : public ReplicatedStore {
         events_(std::move(events)),
         disk_(disk),
         rows_(context_.runtime, disk),
-        blob_index_(
-            context_, rows_, disk,
-            {.detail_to_come = [this] { return expiry_.detail_to_come(); },
-             .is_inherited = [this](const std::string& name) { return inheritance_.includes(catalog_.get(name)); }},
-            {.wanted = [this] { repair_.wake(); },
-             .damaged = [this] { on_damage(); },
-             .spared = [this](const std::string& digests) { spared_notes_.note_own(digests); }}),
+        blob_index_(context_, rows_, disk,
+                    {.detail_to_come = [this] { return expiry_.detail_to_come(); },
+                     .room_to_leave =
+                         [this](const std::string& name) { return inheritance_.room_to_leave(catalog_.get(name)); }},
+                    {.wanted = [this] { repair_.wake(); },
+                     .damaged = [this] { on_damage(); },
+                     .spared = [this](const std::string& digests) { spared_notes_.note_own(digests); }}),
         catalog_(context_, rows_, blob_index_,
                  [this](const Record& before, const Record& after) {
                    split_votes_.changed(before, after);

@@ -20,6 +20,7 @@ a third they filled up and stopped every center. Only the chosen options were bu
 | **The standby only seconds** | An erasure needs its own limit and a current one. |
 
 **Room.** The rule for expired detail leaves room for all solutions and for the detail to come, which is 8 GiB by default. For the
-history itself that would mean that a disk which only just holds it never gets healthy. So it leaves a sixteenth of the history's size,
-at most 1 GiB. It applies only to what was decided before the disk came. A replica that merely missed a recent solution
+history itself that would mean that a disk which only just holds it never gets healthy. We first left a sixteenth of the history's size.
+On the script's disks of 14 MB that was room for two solutions, and a larger share could exceed the disk. So it leaves a third of the room
+that it first found, at most 1 GiB. That applies only to what was decided before the disk came. A replica that merely missed a recent solution
 still copies it into its last free room, since that may be the second copy.
