@@ -884,6 +884,7 @@
 - [A 409 becomes a 410 when its rival is lost](storage/conflict-with-a-lost-rival-becomes-a-tie.md)
 - [A damaged header took two gigabytes](storage/damaged-blob-header-takes-two-gigabytes.md)
 - [A damaged row stopped a running replica](storage/damaged-row-stops-a-running-replica.md)
+- [A dead replica's excuse never ended](storage/dead-replicas-excuse-never-ends.md)
 - [A disk that had room again still deferred its history](storage/disk-with-room-still-defers-its-history.md)
 - [An emptied replica copied the ledger of a stray](storage/emptied-replica-copies-a-strays-ledger.md)
 - [Expired detail takes the room of newer detail](storage/expired-detail-takes-the-room-of-newer-detail.md): Fixed. A newcomer left room for solutions, but not for the detail that its limits still allow.
