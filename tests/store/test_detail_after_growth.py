@@ -11,7 +11,7 @@ from namespaces import in_namespaces, mount_disk
 from open_bugs import promised, within
 from studying import counted, with_rows
 from test_files_on_one_disk import archive_the_first_of_two, deploy, let_detail_expire, names
-from test_replaced_archives import archive, sync
+from test_replaced_archives import archive, give_up_archive, sync
 
 from harness.federation import now
 from harness.replica import PATIENCE_S, wait_until
@@ -40,10 +40,21 @@ def spare_the_first(federation, lone, folder):
 
 def test_an_empty_disk_keeps_no_detail_of_an_erased_solution(program, tmp_path):
     with deploy(program, tmp_path, "--replicas", 1).running() as federation:
-        archived = spare_the_first(federation, federation.replicas[0], tmp_path)
+        lone = federation.replicas[0]
         for _ in range(2):
             await_adoption(add_replica(federation, tmp_path)[1], federation.replicas)
-        _, *newcomers = federation.centers["area-1"]
+        center = _, *newcomers = federation.centers["area-1"]
+        # Only now, since no limit erases what was archived before a disk came.
+        archive_the_first_of_two(federation, lone, tmp_path)
+        for new in newcomers:
+            sync(new)
+            archive(program, new, tmp_path)
+        let_detail_expire(federation, *center)
+        wait_until(lambda: all(counted(each, "blob_spared") for each in center), "they look after the detail")
+        archived = names(tmp_path.glob("archive-0/blobs/*/*")) - names(lone.blobs())
+        for new in newcomers:
+            give_up_archive(new)
+            wait_until(lambda each=new: archived <= names(each.blobs()), "it has copied what its archive had")
         for new in newcomers:
             limited = new.settings.read_text().replace("[retention]\n", "[retention]\nsolution_hours = 0.0001\n")
             new.settings.write_text(limited)
