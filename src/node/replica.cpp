@@ -10,25 +10,53 @@
 #include "solver/results/packed_results.hpp"
 
 namespace tieline::node {
+namespace {
+
+/// A successor may read a backup replica's log while it waits for the old leases, since that takes long. But it would
+/// serve once it had reached the end. So the last page stops one change short. False if nothing is left of it.
+bool stop_short_of_the_end(center::StoreReply& reply) {
+  if (!reply.has_cursor() || reply.cursor().change() < reply.cursor().head_change()) {
+    return true;
+  }
+  if (reply.records_size() < 2) {
+    return false;
+  }
+  reply.mutable_records()->RemoveLast();
+  reply.mutable_cursor()->set_change(reply.records().rbegin()->change());
+  return true;
+}
+
+}  // namespace
 
 Replica::Replica(Setup setup, Ports ports)
     : setup_(std::move(setup)),
       ports_(ports),
       ledger_link_(ports.peers),
       round_link_(ports.peers),
-      store_link_(ports.siblings),
+      store_link_(ports.siblings,
+                  [this](std::span<const ReplicaId> to, wire::CenterEnvelope envelope) {
+                    const bool is_early = envelope.store().has_reply() && witness_.is_vacant(to.front().index) &&
+                                          !ledger_->counts(to.front(), ledger_->position());
+                    if (!is_early || stop_short_of_the_end(*envelope.mutable_store()->mutable_reply())) {
+                      ports_.siblings.send(to, std::move(envelope));
+                    }
+                  }),
       intra_center_link_(ports.siblings, std::bind_front(&Replica::send_to_siblings, this)),
       ledger_(ledger::Ledger::create(setup_.self, setup_.membership, setup_.grace, ports.runtime, ports.disk,
                                      ledger_link_, ledger_events(), setup_.provenance, setup_.protocols)),
       witness_(setup_.self.center, *ledger_),
-      history_check_(setup_.center_key, ports.runtime, *ledger_, store_link_,
-                     {.deliver =
-                          [this](ReplicaId from, const auto& message) {
-                            if (hears_siblings() && ledger_->counts(from, message.ledger_position())) {
-                              store_->receive(from, message);
-                            }
-                          },
-                      .counted = [this](std::string_view what) { tell(&Observer::counted, what); }}),
+      history_check_(
+          setup_.center_key, ports.runtime, *ledger_, store_link_,
+          {.deliver =
+               [this](ReplicaId from, const auto& message) {
+                 const bool may_read_early = message.request().pull().starting() && witness_.is_vacant(from.index) &&
+                                             ledger_->holds_lease() &&
+                                             message.ledger_position() >= ledger_->ousted_slot(from);
+                 if (hears_siblings() && (ledger_->counts(from, message.ledger_position()) || may_read_early)) {
+                   store_->receive(from, message);
+                 }
+               },
+           .counted = [this](std::string_view what) { tell(&Observer::counted, what); }}),
       store_(store::ReplicatedStore::create(setup_.self, setup_.membership.at(setup_.self.center), setup_.retention,
                                             witness_, ports.runtime, ports.disk, history_check_, store_events(),
                                             setup_.host, setup_.former_host)),

@@ -359,6 +359,27 @@ TEST(DryRun, NeedsAStandbyThoughAPlaceIsVacant) {
   EXPECT_THAT(std::get<node::Refusal>(sites.dry_run(false)).message, HasSubstr("no standby waits"));
 }
 
+TEST(Standbys, ReadTheHistoryWhileTheyWaitForTheOldLeases) {
+  constexpr int notes = 300;
+  TwoSites sites(1);
+  sites.at_the_primary(&Machine::crash);
+  center::Note note;
+  note.set_version(1);
+  for (int each = 0; each < notes; ++each) {
+    sites.replica(backup)->store().keep_note("old/" + std::to_string(each), note);
+  }
+  sites.allow_losses();
+  ASSERT_TRUE(std::get<SiteTakeover>(sites.take_over(true)).is_done());
+  sites.start_the_standbys();
+  sites.world().run_for(12s);
+  for (const ReplicaId id : primary) {
+    EXPECT_GE(sites.replica(id)->store().notes("old/", "old0", notes).size(), notes - 1);
+    EXPECT_FALSE(sites.replica(id)->store().serves());
+  }
+  ASSERT_TRUE(sites.await_ready(30s));
+  EXPECT_EQ(sites.replica(primary[0])->store().notes("old/", "old0", notes).size(), notes);
+}
+
 TEST(RepeatedTakeover, TellsOfTheLossThatWasAccepted) {
   TwoSites sites(1);
   sites.part_the_primary_from({backup});
