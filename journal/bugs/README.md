@@ -222,6 +222,7 @@
 - [A paired boundary stayed a fixed load](commands/paired-boundary-stays-a-fixed-load-unannounced.md)
 - [`place` named no file for a typo](commands/place-names-no-file-for-a-typo.md)
 - [A repeated takeover denied the loss of the first](commands/repeated-takeover-says-nothing-is-lost.md)
+- [relieve took a name of digits for a number](commands/relieve-takes-a-name-of-digits-for-a-number.md)
 - [The commands blamed the healthy centers](commands/replay-blames-the-healthy-centers.md)
 - [Replay gives up on a slow center](commands/replay-gives-up-on-a-slow-center.md)
 - [A running replay kept a replaced model](commands/replay-keeps-the-old-model.md)
@@ -392,6 +393,7 @@
 - [A converter that ran alone was switched off](files/converter-that-runs-alone-is-switched-off.md)
 - [Two coupled plants had one share](files/coupled-plants-lose-a-share.md)
 - [In a study, an imported unit of fixed output makes up for its own reduction](files/curtailed-wind-park-takes-the-slack.md)
+- [A cut-off .con file with a SKIP block was taken](files/cut-off-con-file-with-a-skip-block-is-taken.md)
 - [A damaged MAT file took much memory](files/damaged-mat-file-takes-much-memory.md)
 - [An outsider that is switched off stops the feed](files/dark-outsider-stops-the-feed.md)
 - [An export named by its date became snapshot 2027](files/dated-file-name-becomes-the-snapshot-id.md)
@@ -435,6 +437,7 @@
 - [A whole network imports, and `split` then refuses the importer's own outage list](files/imported-network-cannot-be-split.md)
 - [The importer could not restart once its list named later equipment](files/importer-cannot-restart-once-the-list-has-grown.md)
 - [The importer ended if its center was down at the start](files/importer-ends-if-its-center-is-down-at-the-start.md)
+- [The importer ended when its log could not be written](files/importer-ends-when-its-log-cannot-be-written.md)
 - [The importer ended if its folder and its center were away together](files/importer-ends-when-share-and-center-are-both-away.md)
 - [A running importer never took renewed tokens](files/importer-keeps-its-old-tokens.md)
 - [An importer that was killed at a new model could not restart](files/importer-killed-at-a-new-model-cannot-restart.md)

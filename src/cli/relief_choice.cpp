@@ -7,6 +7,7 @@
 
 #include "base/check.hpp"
 #include "cli/wording.hpp"
+#include "grid/model/names.hpp"
 
 namespace tieline::cli {
 namespace {
@@ -19,7 +20,7 @@ Json named_element(const ReliefChoice& choice) {
   }
   std::int64_t number = 0;
   return {{"kind", choice.branch ? "flow" : "voltage"},
-          {"element", absl::SimpleAtoi(*name, &number) ? Json(number) : Json(*name)}};
+          {"element", grid::is_plain_number(*name) && absl::SimpleAtoi(*name, &number) ? Json(number) : Json(*name)}};
 }
 
 /// The gravest that fits, or null.

@@ -160,11 +160,12 @@ def test_a_con_file_becomes_the_list(program, tmp_path):
     ("text", "cause"),
     [
         (CON.removesuffix("END\n"), "cut off"),
+        ("SKIP\n1 TO 2 CKT 1\nEND\n" + CON.removesuffix("END\n"), "cut off"),
         (CON.replace("circuit B", "circuit C"), "Both, at once (L-1-3-C)"),
         (CON.replace("REMOVE MACHINE 1 FROM BUS 1", "SET BUS 3 SHUNT TO 10 MVAR"), "UNIT (SET BUS 3 SHUNT TO 10 MVAR)"),
         (CON.replace("REMOVE MACHINE 1 FROM BUS 1", "SET BUS 3 LOAD TO 10 MW"), "UNIT (B3-L)"),
     ],
-    ids=["cut", "unknown", "unmodelled", "no load"],
+    ids=["cut", "cut after a skip", "unknown", "unmodelled", "no load"],
 )
 def test_a_con_file_is_taken_whole_or_not_at_all(program, tmp_path, text, cause):
     (tmp_path / "case.raw").write_text(raw_case.raw(33))

@@ -5,6 +5,7 @@ import json
 import pytest
 from console_page import console
 from deployment import Deployment
+from scene import TOWN
 from studying import HEADER
 from tiny import Bus, Line, Network, Unit
 
@@ -40,6 +41,12 @@ def test_the_command_cures_the_worst_constraint_with_a_plan_that_a_study_confirm
     ):
         assert words in text, text
     assert "Cleared violations: 1" in program.succeed("study", asker, "--changes", plan)
+
+
+def test_a_name_of_digits_is_not_taken_for_a_number(stage):
+    town = stage(TOWN | {"branch": [row.replace("Lane", "002") for row in TOWN["branch"]]}, ["North,branch,North"])
+    town.publish()
+    assert ": 20.0 MVA" in town.command("relieve", 2, "--branch", "002").stdout
 
 
 def test_the_command_takes_any_element_and_state(program, federation):

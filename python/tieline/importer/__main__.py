@@ -12,6 +12,7 @@ from pathlib import Path
 from tieline.importer.center import Center
 from tieline.importer.feed import Feed
 from tieline.importer.folders import summary, write_folder
+from tieline.importer.lossy_log import drop_what_cannot_be_logged
 from tieline.importer.options import Options
 from tieline.importer.refusal import BadInput, complain
 from tieline.importer.releases import Releases
@@ -43,6 +44,7 @@ def run(words: argparse.Namespace) -> None:
         outage_rating=words.outage_rating,
     )
     if words.watch:
+        drop_what_cannot_be_logged()
         feed = Feed(words.network, words.folder, words.outages, options)
         releases = Releases(words.program, words.network, words.folder, Center(words.folder).active_protocol)
         Watch(feed, words.watch, words.folder, releases).run()

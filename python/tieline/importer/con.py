@@ -109,7 +109,8 @@ def _cases(path: Path, raw_case: Case | None) -> tuple[list[Any], list[str]]:
     findings = (finding["message"] for finding in parsed.get("diagnostics", []))
     refuse("statements that were not understood", (finding for finding in findings if not finding.endswith(inner)))
     statements = [line.upper().split() for line in lines if line]
-    if sum(words == ["END"] for words in statements) <= sum(words[0] == "CONTINGENCY" for words in statements):
+    blocks = sum(words[0] == "CONTINGENCY" or words == ["SKIP"] for words in statements)
+    if statements.count(["END"]) <= blocks:
         raise BadInput("it lacks the END that closes the file, so it may be cut off")
     if not data.get("automatic"):
         return cases, []

@@ -15,7 +15,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
-from tieline.replicas import TielineError
+from tieline.replicas import TielineError, Unavailable
 
 SUCCESSOR = "TIELINE_IMPORTER_SUCCESSOR"
 IDLE_GAP_S = 1
@@ -42,7 +42,7 @@ class Releases:
         if self._successor:
             if (self._active_protocol() or 0) > self._successor["after"]:
                 _become(self._successor["command"], self._successor["path"], "The upgrade is active.")
-        elif self._previous and (active := self._active_protocol()):
+        elif self._previous and (active := self._unless_settled_and_away()):
             if active <= _protocol_of(self._previous):
                 self._hand_over(self._previous)
             self._is_settled = True
@@ -53,6 +53,15 @@ class Releases:
             with suppress(TielineError, OSError, ValueError):
                 self.follow()
             self._asked_at_s = time.monotonic()
+
+    def _unless_settled_and_away(self) -> int | None:
+        """A center's outage must not keep the feed from reading exports, since later ones rest on them."""
+        try:
+            return self._active_protocol()
+        except Unavailable:
+            if not self._is_settled:
+                raise
+            return None
 
     def _hand_over(self, previous: Path) -> NoReturn:
         path = os.environ["PYTHONPATH"]
@@ -80,5 +89,5 @@ def _protocol_of(folder: Path) -> int:
 
 
 def _become(command: list[str], path: str, news: str) -> NoReturn:
-    print(news)
+    print(news, flush=True)
     os.execve(sys.executable, command, os.environ | {"PYTHONPATH": path})
