@@ -13,7 +13,7 @@ namespace tieline {
 enum class SlackRule { shared, reference };
 
 /// A stored solution is read back under the rules that it was solved by, and holds this number. See rules.hpp.
-enum class Rules { of_0_1, of_0_4, of_0_5, of_0_8, of_0_9, current = of_0_9 };
+enum class Rules { of_0_1, of_0_4, of_0_5, of_0_8, of_0_9, of_0_10, current = of_0_10 };
 
 struct Physics {
   SlackRule slack = SlackRule::shared;

@@ -71,4 +71,13 @@ inline constexpr Since fixed_plants_carry_no_island{Rules::of_0_9};
 /// A part that only non-members can feed is live.
 inline constexpr Since outsiders_feed_pockets{Rules::of_0_9};
 
+/// So is one whose own units are too small for it.
+inline constexpr Since megawatts_make_pockets{Rules::of_0_10};
+/// A bay with a closed tie is not cut off.
+inline constexpr Since ties_reach_out_of_bays{Rules::of_0_10};
+/// A converter whose far end is switched off runs alone, and no terminal leaves its bus.
+inline constexpr Since converters_run_alone{Rules::of_0_10};
+/// An amount is shared among the devices of its sign, and a move is never a loss.
+inline constexpr Since shares_amounts_by_sign{Rules::of_0_10};
+
 }  // namespace tieline::rule

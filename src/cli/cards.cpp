@@ -8,6 +8,7 @@
 #include <limits>
 #include <map>
 #include <regex>
+#include <set>
 
 #include "grid/model/agreement.hpp"
 #include "grid/model/boundaries.hpp"
@@ -126,12 +127,22 @@ void review_dc_line(const Center& owner, const DcLineEnd& end, std::span<const P
 }
 
 BoundaryEnd read_boundary(const node::TomlTable& table) {
-  table.allow_only({"name", "base_kv"});
-  BoundaryEnd end{table.text("name"), table.number("base_kv", 0.001, 10'000)};
+  table.allow_only({"name", "base_kv", "has_tap_changer"});
+  BoundaryEnd end{table.text("name"), table.number("base_kv", 0.001, 10'000),
+                  table.has("has_tap_changer") && table.flag("has_tap_changer")};
   if (end.name.empty() || end.name.size() > grid::longest_name || !grid::is_one_line(end.name)) {
     table.refuse("name", "must be one short line of text");
   }
   return end;
+}
+
+/// A table of one step is a fixed ratio.
+bool has_tap_changer(const grid::Grid& grid, std::size_t tie) {
+  const auto is_its = [&](const grid::TapStep& step) {
+    const grid::TapChanger& changer = grid.equipment->taps[step.tap];
+    return std::cmp_equal(changer.branch, grid.branches.size() + tie) && step.position != changer.position;
+  };
+  return std::ranges::any_of(grid.equipment->tap_steps, is_its);
 }
 
 /// A branch of a RAW file, such as `T-3-2-1` or `T-1-3-2-1 winding 2`, in one order and spelling. Other names stay.
@@ -177,8 +188,13 @@ void pair_namesakes(Declared& declared) {
 
 /// Neighbours' RAW files may write a transformer from opposite ends. One name stands for both, and the importer of the
 /// other owner turns its branch to fit the charter. Until then that owner lacks the tie, so no snapshot is published.
-void pair_reversed(Declared& declared, std::span<const Boundary> present, TieReview& review) {
+/// A turned branch follows the other owner's ratio, so the order of the one who has its tap changer prevails.
+void pair_reversed(Declared& declared, const std::set<std::string>& tapped, std::span<const Boundary> present,
+                   TieReview& review) {
   static const std::regex branch(R"(([LT])-(\d{1,9})-(\d{1,9})-([^- a-z]{0,9}))");
+  const auto claim_of = [&](const std::string& name) {
+    return std::pair(tapped.contains(name), std::ranges::count(present, name, &Boundary::name) > 0);
+  };
   for (auto& [name, ends] : declared) {
     std::smatch parts;
     if (ends.size() != 1 || !std::regex_match(name, parts, branch)) {
@@ -186,7 +202,7 @@ void pair_reversed(Declared& declared, std::span<const Boundary> present, TieRev
     }
     const auto other = declared.find(parts.format("$1-$3-$2-$4"));
     if (other == declared.end() || other->second.size() != 1 || other->second.front().first == ends.front().first ||
-        std::ranges::count(present, other->first, &Boundary::name) > 0) {
+        claim_of(other->first) > claim_of(name)) {
       continue;
     }
     const Center* turning = other->second.front().first;
@@ -202,10 +218,14 @@ void review_boundaries(std::span<const PublicCard> cards, std::span<const Bounda
   // Far above the numbers that owners give.
   constexpr std::uint32_t first_tie = 1'000'001;
   Declared declared;
+  std::set<std::string> tapped;
   std::uint32_t next_tie = first_tie;
   for (const PublicCard& card : cards) {
     for (const BoundaryEnd& end : card.boundaries) {
       declared[end.name].emplace_back(&card.center, end.base_kv);
+      if (end.has_tap_changer) {
+        tapped.insert(end.name);
+      }
     }
     for (const TieEnd& end : card.ties) {
       next_tie = std::max(next_tie, raw(end.id) + 1);
@@ -215,7 +235,7 @@ void review_boundaries(std::span<const PublicCard> cards, std::span<const Bounda
     next_tie = std::max(next_tie, raw(boundary.tie) + 1);
   }
   pair_namesakes(declared);
-  pair_reversed(declared, present, review);
+  pair_reversed(declared, tapped, present, review);
   std::map<std::string, std::pair<std::string, const Center*>> unpaired;
   for (const auto& [name, ends] : declared) {
     const auto& [from, from_kv] = ends.front();
@@ -254,7 +274,7 @@ std::vector<BoundaryEnd> boundary_ends(const grid::Grid& grid) {
   std::vector<BoundaryEnd> ends;
   for (std::size_t tie = 0; grid.equipment && tie < grid.ties.size(); ++tie) {
     if (const std::string& name = grid.equipment->ties[tie].boundary; !name.empty()) {
-      ends.push_back({name, grid.ties[tie].base_kv});
+      ends.push_back({name, grid.ties[tie].base_kv, name.starts_with("T-") && has_tap_changer(grid, tie)});
     }
   }
   for (std::int32_t unit = 0; grid.equipment && unit < std::ssize(grid.generators); ++unit) {
@@ -329,6 +349,7 @@ void write_card(const std::filesystem::path& file, const PublicCard& card) {
   }
   for (const BoundaryEnd& end : card.boundaries) {
     text += fmt::format("\n[[boundaries]]\nname = {}\nbase_kv = {}\n", node::in_quotes(end.name), end.base_kv);
+    text += end.has_tap_changer ? "has_tap_changer = true\n" : "";
   }
   node::replace_file(file, text);
 }

@@ -40,6 +40,7 @@ struct DcLineEnd {
 struct BoundaryEnd {
   std::string name;
   double base_kv = 0;
+  bool has_tap_changer = false;  ///< Told only of a RAW file's transformer, whose first end the charter must keep.
 };
 
 struct PublicCard {

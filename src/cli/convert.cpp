@@ -8,6 +8,7 @@
 #include "cli/commands.hpp"
 #include "grid/formats/study.hpp"
 #include "grid/model/unit_limits.hpp"
+#include "grid/split/split.hpp"
 
 namespace tieline::cli {
 namespace {
@@ -19,7 +20,7 @@ struct ConvertOptions {
 
 void run_convert(const ConvertOptions& options) {
   const grid::Grid grid = grid::read_case_file(options.model, grid::physics_without_limits);
-  if (!grid.equipment || !grid.ties.empty()) {
+  if (!grid.equipment || !grid::is_whole_study(grid)) {
     throw InputError(fmt::format("{} is not the named model of a whole network", options.model.string()));
   }
   if (std::filesystem::exists(options.view) && !grid::is_untouched_view(read_file(options.view))) {

@@ -12,7 +12,7 @@ namespace {
 constexpr std::size_t topologies_kept = 3;
 
 grid::Grid own_values_on(const grid::Topology& topology, const grid::Grid& model, Rules rules) {
-  return grid::bus_branch_grid(grid::with_readings(model, {}), topology, rules);
+  return grid::bus_branch_grid(grid::with_readings(model, {}, rules), topology, rules);
 }
 
 }  // namespace
@@ -20,7 +20,7 @@ grid::Grid own_values_on(const grid::Topology& topology, const grid::Grid& model
 SwitchedSolver::SwitchedSolver(CenterId center, grid::Model model, std::vector<OutageKey> keys, Physics physics)
     : model_(std::move(model)) {
   model_.grid = grid::with_retained_switches(std::move(model_.grid), model_.outages);
-  own_.topology = grid::topology_of(model_.grid);
+  own_.topology = grid::topology_of(model_.grid, physics.rules);
   grid::Grid merged = own_values_on(own_.topology, model_.grid, physics.rules);
   std::vector<grid::Controller> controllers = controllers_for(merged);
   own_.solver =
@@ -50,8 +50,8 @@ std::shared_ptr<const AreaCase> SwitchedSolver::open(const grid::Snapshot& snaps
 }
 
 AreaAtSnapshot SwitchedSolver::at(const grid::Snapshot& snapshot) const {
-  const grid::Grid stated = grid::with_readings(model_.grid, snapshot);
-  const grid::Topology topology = grid::topology_of(stated);
+  const grid::Grid stated = grid::with_readings(model_.grid, snapshot, physics().rules);
+  const grid::Topology topology = grid::topology_of(stated, physics().rules);
   grid::Grid merged = grid::bus_branch_grid(stated, topology, physics().rules);
   const std::shared_ptr<const ModelSolver> solver = solver_for(topology, controllers_for(merged));
   return {solver, with_controllers(std::move(merged), solver->model().grid.controllers)};

@@ -126,6 +126,9 @@ void join_to_present(CenterId center, const peer::LastEquivalent& last, const so
                                      .peer = neighbour,
                                      .end = end.from_end() ? grid::DcEnd::to : grid::DcEnd::from});
         grid.dc_terminals.back().set_flow(end.flow_mw());
+        grid.dc_terminals.back().is_switched_off = std::ranges::any_of(
+            last.base().lone_dc_ends(),
+            [&](const peer::DcEnd& lone) { return lone.line() == end.line() && CenterId{lone.peer()} == center; });
       }
     }
   }

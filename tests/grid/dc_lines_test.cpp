@@ -38,8 +38,9 @@ TEST(DcLines, KeepTheirControlsThroughASplitAFileAndTheStore) {
   Grid whole = with_two_lines();
   whole.buses[2].type = BusType::reference;
   auto models = split(whole, all_single_outages(whole));
-  EXPECT_THAT(models.at(CenterId{1}).grid.dc_terminals,
-              ElementsAre(FieldsAre(1, 1, 8, 0, true, CenterId{2}, DcEnd::to, 1.02, -7, HUGE_VAL, 1, 0.1, 0, 0)));
+  EXPECT_THAT(
+      models.at(CenterId{1}).grid.dc_terminals,
+      ElementsAre(FieldsAre(1, 1, 8, 0, true, CenterId{2}, DcEnd::to, 1.02, -7, HUGE_VAL, 1, 0.1, 0, 0, false, false)));
   Model& model = models.at(CenterId{2});
   EXPECT_EQ(model.grid.buses[0].reference_rank, 1);
   EXPECT_THAT(write_outages(model.outages, model.grid), testing::EndsWith("dcline-1,dcline,1\ndcline-2,dcline,2\n"));

@@ -187,7 +187,7 @@ TEST(NamedModel, ASplitGivesEachCenterItsOwnNamesAndItsEndsLimits) {
   EXPECT_EQ(read(hill).limits.size(), 3);
   const Model& vale = models.at(CenterId{2});
   EXPECT_THAT(read(write_named_text(vale.grid)).limits,
-              ElementsAre(FieldsAre(4, 6, false, FlowUnit::mw, 280, HUGE_VAL)));
+              ElementsAre(FieldsAre(4, 6, false, FlowUnit::mw, 280, HUGE_VAL, false)));
   EXPECT_EQ(write_outages(vale.outages, vale.grid), "id,kind,element\na,branch,1\na,switch,2\n");
 
   const Grid across = read(replaced(two_stations(), "1,Vale 110,0.99", "1,Hill A,0.99"));

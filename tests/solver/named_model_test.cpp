@@ -168,6 +168,30 @@ TEST(Boundaries, OneThatDeliversPowerFeedsAPocketAtItsStoredVoltage) {
   EXPECT_NEAR(outsider.vg_pu, std::abs(std::complex(1.04 / 1.05 + 0.0196 * 1.05 / 1.04, 0.06 * 1.05 / 1.04)), 1e-4);
 }
 
+TEST(Boundaries, AnOldSolutionKeepsTheFlowIntoAnIslandWhoseUnitIsSmall) {
+  const grid::Grid model = grid::read_named_text(
+      "tieline model,1\nbase_mva,100\n[bus]\nname,base_kv\nFarm,110\n"
+      "[tie]\nbus,base_kv,boundary,x_pu,p_mw,vm_pu\nFarm,110,X,0.1,-50,1.02\n"
+      "[load]\nbus,p_mw\nFarm,60\n[gen]\nbus,pg_mw,pmax_mw\nFarm,10,20\n[end]\n",
+      "case.csv", {});
+  EXPECT_TRUE(grid::with_snapshot(model, {}).generators.at(1).in_service);
+  EXPECT_EQ(grid::with_snapshot(model, {}, Rules::of_0_9).generators.size(), 1);
+}
+
+TEST(Bays, AnOldSolutionKeepsWhatTheyHadSwitchedOff) {
+  const grid::Grid model = grid::read_named_text(
+      "tieline model,1\nbase_mva,100\n[bus]\nname,base_kv,bay\nHill,110,0\nTied,110,1\nOpen,110,1\n"
+      "[tie]\nbus,base_kv,id,peer,x_pu\nTied,110,1,2,0.1\n[load]\nbus,p_mw\nTied,60\n"
+      "[dc_terminal]\nnumber,bus,p_mw,from_end,vm_pu,qmax_mvar\n1,Hill,-9,1,1,50\n1,Open,9,0,1,50\n[end]\n",
+      "case.csv", {});
+  const grid::Grid now = grid::with_snapshot(model, {});
+  const grid::Grid then = grid::with_snapshot(model, {}, Rules::of_0_9);
+  EXPECT_EQ(now.buses[1].pd_mw, 60);
+  EXPECT_EQ(then.buses[1].pd_mw, 0);
+  EXPECT_EQ(now.dc_terminals[1].bus, 2);
+  EXPECT_EQ(then.dc_terminals[1].bus, 0);
+}
+
 TEST(Switches, ListingOneKeepsTheOrderOfEqualReferences) {
   const grid::Grid grid = grid::read_named_text(
       "tieline model,1\nbase_mva,100\n[bus]\nname,base_kv,reference,va_deg\nHill,400,0,0\nVale,400,1,5\nBay,400,1,9\n"

@@ -56,16 +56,13 @@ std::string flaw_of(const Action& action, const Grid& model, RowFinder& finder) 
   if (action.operation != Operation::set && range != Range::finite) {
     return "only a power can be added to or scaled";
   }
-  if (action.operation == Operation::receive && *field != Field::load_p) {
-    return "receive is only for a load's p";
-  }
   if (action.operation == Operation::shed_fraction &&
       (*field != Field::load_p || action.value < 0 || action.value > 1)) {
     return "shed_fraction is only for a load's p, with a value from 0 to 1";
   }
   if (*field != Field::gen_pg && *field != Field::load_p) {
     if (action.operation >= Operation::share) {
-      return "share, shed and total are only for a unit's pg or a load's p";
+      return "share, shed, receive and total are only for a unit's pg or a load's p";
     }
     if (action.past_limits) {
       return "past_limits is only for a unit's pg or a load's p";

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "grid/model/agreement.hpp"
+#include "grid/model/equipment.hpp"
 
 namespace tieline::grid {
 
@@ -22,6 +23,26 @@ std::vector<std::int32_t> terminals_of(const Grid& grid, const Outage& outage) {
     std::ranges::copy(ends_of(grid, line), std::back_inserter(terminals));
   }
   return terminals;
+}
+
+std::optional<std::size_t> stand_in_for(const Grid& grid, const DcTerminal& terminal) {
+  for (std::size_t row = 0; row < grid.generators.size(); ++row) {
+    const UnitControl& control = grid.equipment ? grid.equipment->units[row] : grid.generators[row].control;
+    if (control.dc_line == terminal.element && grid.generators[row].bus == terminal.bus) {
+      return row;
+    }
+  }
+  return std::nullopt;
+}
+
+bool run_alone(DcTerminal& terminal, const Grid& grid) {
+  if (!terminal.in_service || terminal.is_switched_off || terminal.qmax_mvar <= terminal.qmin_mvar ||
+      (terminal.vm_pu == 0 && terminal.q_mvar == 0) || stand_in_for(grid, terminal)) {
+    return false;
+  }
+  terminal.is_alone = true;
+  terminal.p_mw = terminal.loss0_mw = 0;
+  return true;
 }
 
 std::optional<std::string_view> dc_line_problem(const Grid& grid, std::int32_t terminal) {

@@ -41,7 +41,10 @@ struct TieDetail {
   double agreed_kv = 0;  ///< The X-node's nominal voltage in the federation, if it is not this owner's.
   double p_mw = 0;       ///< Drawn at the X-node while the tie has no peer, as is `q_mvar`.
   double q_mvar = 0;
-  double vm_pu = 0;     ///< The X-node's voltage, if the network behind it has units of its own.
+  double vm_pu = 0;  ///< The X-node's voltage, which the network behind it holds if it feeds a pocket.
+  /// What that network can deliver at the X-node. If both are 0, only its flow tells.
+  double pmin_mw = -std::numeric_limits<double>::infinity();
+  double pmax_mw = std::numeric_limits<double>::infinity();
   double far_g_pu = 0;  ///< The part of that which is an admittance of the branch itself, as is `far_b_pu`.
   double far_b_pu = 0;
   std::string former_boundary;  ///< What an older charter may call the X-node. A registered model has none.

@@ -113,6 +113,10 @@ void put(Grid& grid, Equipment& equipment, const Reading& reading) {
     case Field::tie_vm:
       equipment.ties[index].vm_pu = value;
       break;
+    case Field::tie_pmin:
+    case Field::tie_pmax:
+      (field == Field::tie_pmin ? equipment.ties[index].pmin_mw : equipment.ties[index].pmax_mw) = value;
+      break;
     case Field::branch_open_end:
       equipment.branches[index].open_end = value == 1 ? OpenEnd::from : value == 2 ? OpenEnd::to : OpenEnd::none;
       break;
@@ -208,7 +212,7 @@ bool has_dc_end(const Grid& grid, Field field, std::int32_t index) {
          });
 }
 
-Grid with_readings(Grid grid, const Snapshot& snapshot) {
+Grid with_readings(Grid grid, const Snapshot& snapshot, Rules rules) {
   const auto equipment = grid.equipment ? std::make_shared<Equipment>(*grid.equipment) : nullptr;
   grid.equipment = equipment;
   const bool has_pools = equipment && std::ranges::any_of(equipment->units, &UnitControl::pool);
@@ -239,7 +243,7 @@ Grid with_readings(Grid grid, const Snapshot& snapshot) {
     inherit_setpoints(grid.generators);
     return grid;
   }
-  rest_idle_devices(grid, *equipment);
+  rest_idle_devices(grid, *equipment, rules);
   read_curves(equipment->curves, grid.generators);
   if (has_pools) {
     divide_pools(equipment->units, of_model, grid.generators);

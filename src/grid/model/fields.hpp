@@ -26,7 +26,7 @@ inline constexpr std::array<std::string_view, table_count> table_names = {
     "load", "shunt", "shunt_step", "curve",  "limit", "tap",        "tap_step",      "scheme",      "action"};
 
 /// By Field.
-inline constexpr std::array<FieldInfo, 52> field_infos = {{
+inline constexpr std::array<FieldInfo, 54> field_infos = {{
     {Table::bus, "pd", Range::finite},
     {Table::bus, "qd", Range::finite},
     {Table::bus, "gs", Range::finite},
@@ -79,6 +79,8 @@ inline constexpr std::array<FieldInfo, 52> field_infos = {{
     {Table::load, "q_current", Range::finite},
     {Table::load, "q_impedance", Range::finite},
     {Table::tie, "vm", Range::setpoint_or_none},
+    {Table::tie, "pmin", Range::lower_limit},
+    {Table::tie, "pmax", Range::upper_limit},
 }};
 
 constexpr const FieldInfo& info(Field field) {

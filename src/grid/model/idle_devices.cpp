@@ -2,19 +2,25 @@
 
 #include <algorithm>
 
+#include "base/rules.hpp"
 #include "grid/model/dc_lines.hpp"
 #include "grid/model/topology.hpp"
 
 namespace tieline::grid {
 namespace {
 
-/// By node, whether it is joined to nothing but bays.
-std::vector<bool> cut_off_bays(const Grid& grid) {
+/// By node, whether it is joined to nothing but bays. What lies behind a closed tie is unknown here.
+std::vector<bool> cut_off_bays(const Grid& grid, Rules rules) {
   const Topology parts = connected_parts(grid, false);
   std::vector<bool> reaches_out(parts.node_of.size());
   for (std::size_t node = 0; node < grid.buses.size(); ++node) {
     if (!grid.equipment->nodes[node].bay) {
       reaches_out[parts.bus_of[node]] = true;
+    }
+  }
+  for (const HalfTie& tie : grid.ties) {
+    if (tie.circuit.in_service && rule::ties_reach_out_of_bays(rules)) {
+      reaches_out[parts.bus_of[tie.bus]] = true;
     }
   }
   std::vector<bool> is_cut_off(grid.buses.size());
@@ -24,40 +30,39 @@ std::vector<bool> cut_off_bays(const Grid& grid) {
   return is_cut_off;
 }
 
-/// The unit that stands for the terminal's converter while its line is off, if any.
-Generator* stand_in_for(Grid& grid, const DcTerminal& terminal) {
-  for (std::size_t row = 0; row < grid.generators.size(); ++row) {
-    if (grid.equipment->units[row].dc_line == terminal.element && grid.generators[row].bus == terminal.bus) {
-      return &grid.generators[row];
-    }
-  }
-  return nullptr;
-}
-
 /// A converter gives its reactive power once. Only the base case finds whether a line to another center runs, so the
 /// solver rests those units.
 void rest_stand_ins(Grid& grid) {
   for (const DcTerminal& terminal : grid.dc_terminals) {
-    if (Generator* unit = terminal.in_service && terminal.peer == CenterId{} ? stand_in_for(grid, terminal) : nullptr) {
-      unit->in_service = false;
+    if (const auto unit = stand_in_for(grid, terminal); unit && terminal.in_service && terminal.peer == CenterId{}) {
+      grid.generators[*unit].in_service = false;
     }
   }
 }
 
-/// A voltage source converter at the other end goes on giving reactive power. A line with a dark end would be out, so
-/// the end that is cut off then stands beside it, and does nothing.
-void stop_line(DcTerminal& cut_off, DcTerminal& other, bool stops_other) {
-  if (stops_other || other.qmax_mvar <= other.qmin_mvar || (other.vm_pu == 0 && other.q_mvar == 0)) {
-    cut_off.in_service = other.in_service = false;
-    return;
+/// The base case stops a line between centers. See solver/islands/dc_lines.hpp.
+void stop_lines(Grid& grid, const std::vector<bool>& is_cut_off, Rules rules) {
+  for (DcTerminal& terminal : grid.dc_terminals) {
+    terminal.is_switched_off = terminal.in_service && is_cut_off[terminal.bus];
   }
-  cut_off.bus = other.bus;
-  cut_off.q_mvar = cut_off.vm_pu = 0;
-  cut_off.p_mw = other.p_mw = cut_off.loss0_mw = other.loss0_mw = 0;
+  for (std::int32_t end = 0; end < std::ssize(grid.dc_terminals); ++end) {
+    DcTerminal& cut_off = grid.dc_terminals[end];
+    if (const auto ends = ends_of(grid, end); cut_off.is_switched_off && ends.size() == 2) {
+      DcTerminal& other = grid.dc_terminals[ends.front() == end ? ends.back() : ends.front()];
+      cut_off.in_service = false;
+      other.in_service = run_alone(other, grid);
+      if (other.is_alone && !rule::converters_run_alone(rules)) {
+        other.is_alone = false;
+        cut_off.in_service = true;
+        cut_off.bus = other.bus;
+        cut_off.p_mw = cut_off.q_mvar = cut_off.vm_pu = cut_off.loss0_mw = 0;
+      }
+    }
+  }
 }
 
-void rest_bays(Grid& grid, Equipment& equipment) {
-  const std::vector<bool> is_cut_off = cut_off_bays(grid);
+void rest_bays(Grid& grid, Equipment& equipment, Rules rules) {
+  const std::vector<bool> is_cut_off = cut_off_bays(grid, rules);
   const auto rest = [&](auto& devices) {
     for (auto& device : devices) {
       device.in_service = device.in_service && !is_cut_off[device.bus];
@@ -66,20 +71,14 @@ void rest_bays(Grid& grid, Equipment& equipment) {
   rest(equipment.loads);
   rest(equipment.shunts);
   rest(grid.generators);
-  for (std::int32_t end = 0; end < std::ssize(grid.dc_terminals); ++end) {
-    DcTerminal& terminal = grid.dc_terminals[end];
-    if (const auto ends = ends_of(grid, end); terminal.in_service && is_cut_off[terminal.bus] && ends.size() == 2) {
-      DcTerminal& other = grid.dc_terminals[ends.front() == end ? ends.back() : ends.front()];
-      stop_line(terminal, other, is_cut_off[other.bus] || stand_in_for(grid, other) != nullptr);
-    }
-  }
+  stop_lines(grid, is_cut_off, rules);
 }
 
 }  // namespace
 
-void rest_idle_devices(Grid& grid, Equipment& equipment) {
+void rest_idle_devices(Grid& grid, Equipment& equipment, Rules rules) {
   if (std::ranges::any_of(equipment.nodes, &NodeDetail::bay)) {
-    rest_bays(grid, equipment);
+    rest_bays(grid, equipment, rules);
   }
   if (std::ranges::any_of(equipment.units, &UnitControl::dc_line)) {
     rest_stand_ins(grid);

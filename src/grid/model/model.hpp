@@ -189,6 +189,8 @@ struct DcTerminal {
   /// Not stored. The solver sets it to the number by which peers know the line, if it leaves its piece of the area.
   std::uint32_t link = 0;
   std::int32_t unit = 0;  ///< If not 0, the `element` of the generator that has this end's power, and is lost with it.
+  bool is_switched_off = false;  ///< Not stored. Its bay is cut off, though its line is in service.
+  bool is_alone = false;         ///< Not stored. The other end is switched off, so it gives only reactive power.
 
   /// PF: what the from end draws.
   [[nodiscard]] double flow_mw() const { return end == DcEnd::to ? (p_mw + loss0_mw) / (1 - loss1) : 0 - p_mw; }
@@ -207,6 +209,8 @@ struct FlowLimit {
   FlowUnit unit = FlowUnit::mva;
   double value = 0;  ///< 0 or infinite for none.
   double duration_s = std::numeric_limits<double>::infinity();
+  bool outages_only =
+      false;  ///< The base case ignores it. After an outage, it replaces the others of its end and unit.
 };
 
 /// Not stored. The solver adds one, with a bus of its own, for each bus that a group of plants may regulate.

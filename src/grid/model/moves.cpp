@@ -1,6 +1,7 @@
 #include "grid/model/moves.hpp"
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "base/malformed.hpp"
@@ -169,6 +170,7 @@ class Movables::Editor {
         sharing_.clear();
         sharing_units_.clear();
         shed_mva_ = 0;
+        unit_falls_mw_.clear();
         std::ranges::for_each(all.actions_of(row), [this](const ResolvedAction& action) { take(action); });
       } else {
         (table == Table::tap ? taps_ : shunts_).insert(row);
@@ -234,27 +236,71 @@ class Movables::Editor {
     if (!all_.placement_.is_cut_off[all_.placement_.worked_units.at(action.row).bus]) {
       sharing_units_[action.row] = unit;
     }
-    if (action.operation != Operation::share) {
+    if (action.operation == Operation::receive) {
+      receive_among_units(action);
+    } else if (action.operation == Operation::shed) {
+      unit_falls_mw_ = share_among_units(action);
+    } else if (action.operation == Operation::total) {
       share_among_units(action);
     }
   }
 
-  /// By their outputs, or equally if those add up to nothing.
-  void share_among_units(const ResolvedAction& action) {
+  /// Devices of opposite signs may nearly cancel, and a part of their sum could then be many times the whole. So the
+  /// negative ones share only if all are. Gives the sum of those that it takes out of `devices`.
+  double keep_one_sign(auto& devices, const auto& mw_of) const {
+    double others_mw = 0;
+    if (rule::shares_amounts_by_sign(all_.placement_.rules) &&
+        std::ranges::any_of(devices, [&](const auto& each) { return mw_of(each) > 0; })) {
+      for (const auto& each : devices) {
+        others_mw += std::min(mw_of(each), 0.0);
+      }
+      std::erase_if(devices, [&](const auto& each) { return mw_of(each) < 0; });
+    }
+    return others_mw;
+  }
+
+  /// By their outputs, or equally if those are 0. Gives, by row, how far each has fallen.
+  std::map<std::int32_t, double> share_among_units(ResolvedAction action) {
     std::erase_if(sharing_units_, [](const auto& each) { return !each.second->in_service; });
+    const double others_mw = keep_one_sign(sharing_units_, [](const auto& each) { return each.second->pg_mw; });
     double made_mw = 0;
     for (const auto& [row, unit] : sharing_units_) {
       made_mw += unit->pg_mw;
     }
     const bool sets = action.operation == Operation::total;
+    const double amount_mw = sets ? action.value - others_mw : -action.value;
+    action.operation = sets ? Operation::set : Operation::add;
+    std::map<std::int32_t, double> falls_mw;
     for (const auto& [row, unit] : sharing_units_) {
-      const double part = made_mw != 0 ? unit->pg_mw / made_mw : 1 / static_cast<double>(sharing_units_.size());
-      ResolvedAction own = action;
-      own.operation = sets ? Operation::set : Operation::add;
-      own.value *= sets ? part : -part;
-      work(own, all_.placement_.rules, *unit);
+      const double before_mw = unit->pg_mw;
+      action.value = amount_mw * (made_mw != 0 ? before_mw / made_mw : 1 / static_cast<double>(sharing_units_.size()));
+      work(action, all_.placement_.rules, *unit);
+      falls_mw[row] = before_mw - unit->pg_mw;
     }
     sharing_units_.clear();
+    return falls_mw;
+  }
+
+  /// What the sharing units cannot make of the last `shed` stays where it was.
+  void receive_among_units(ResolvedAction action) {
+    const auto sum = [](const std::map<std::int32_t, double>& parts) {
+      return std::accumulate(parts.begin(), parts.end(), 0.0,
+                             [](double mw, const auto& part) { return mw + part.second; });
+    };
+    const double shed_mw = sum(unit_falls_mw_);
+    const double due_mw = action.value * shed_mw;
+    action.operation = Operation::shed;
+    action.value = -due_mw;
+    const double placed_mw = -sum(share_among_units(action));
+    if (shed_mw == 0) {
+      return;
+    }
+    for (const auto& [row, fall_mw] : unit_falls_mw_) {
+      unit_at(row)->pg_mw += (due_mw - placed_mw) * fall_mw / shed_mw;
+      if (const std::int32_t place = all_.place_of(Table::gen, row); place != no_row) {
+        altered.handed_mw[place] += placed_mw * fall_mw / shed_mw;
+      }
+    }
   }
 
   void work_load(const ResolvedAction& action) {
@@ -267,7 +313,7 @@ class Movables::Editor {
     if (action.operation == Operation::shed) {
       shed(action);
     } else if (action.operation == Operation::shed_fraction) {
-      shed({.value = action.value * std::max(keep_running_loads().real(), 0.0)});
+      shed({.value = action.value * std::max(keep_bearing_loads().drawn_mva.real(), 0.0)});
     } else if (action.operation == Operation::receive) {
       receive(action.value * shed_mva_);
     } else if (action.operation == Operation::total) {
@@ -279,18 +325,25 @@ class Movables::Editor {
     return all_.placement_.is_cut_off[all_.placement_.bus_of_load[row]];
   }
 
-  /// Leaves only those among the sharing loads that run, and gives what they draw.
-  std::complex<double> keep_running_loads() {
+  struct Bearers {
+    std::complex<double> drawn_mva;
+    double others_mw = 0;  ///< Of those that run, but bear no part.
+  };
+
+  /// Leaves only those among the sharing loads that bear a part.
+  Bearers keep_bearing_loads() {
     std::erase_if(sharing_, [this](std::int32_t row) { return !loads_.at(row).in_service || is_cut_off(row); });
-    std::complex<double> drawn;
+    Bearers bearers{.others_mw = keep_one_sign(sharing_, [this](std::int32_t row) { return loads_.at(row).p_mw; })};
     for (const std::int32_t row : sharing_) {
-      drawn += std::complex(loads_.at(row).p_mw, loads_.at(row).q_mvar);
+      bearers.drawn_mva += std::complex(loads_.at(row).p_mw, loads_.at(row).q_mvar);
     }
-    return drawn;
+    return bearers;
   }
 
-  void set_total(double total_mw) {
-    const double drawn_mw = keep_running_loads().real();
+  void set_total(double all_mw) {
+    const Bearers bearers = keep_bearing_loads();
+    const double drawn_mw = bearers.drawn_mva.real();
+    const double total_mw = all_mw - bearers.others_mw;
     for (const std::int32_t row : sharing_) {
       Load& load = loads_.at(row);
       if (drawn_mw == 0) {  // There is no power factor to keep.
@@ -304,7 +357,7 @@ class Movables::Editor {
   }
 
   void shed(const ResolvedAction& action) {
-    const std::complex<double> drawn = keep_running_loads();
+    const std::complex<double> drawn = keep_bearing_loads().drawn_mva;
     const bool rises = action.value < 0;
     if (rises && drawn.real() == 0 && !sharing_.empty()) {  // There is no power factor to keep.
       shed_mva_ = action.value;
@@ -341,6 +394,9 @@ class Movables::Editor {
     for (const std::int32_t row : sharing_) {
       Load& load = loads_.at(row);
       const double part = drawn_mw > 0 ? std::max(load.p_mw, 0.0) / drawn_mw : 1 / static_cast<double>(sharing_.size());
+      if (load.p_mw < 0 && rule::shares_amounts_by_sign(all_.placement_.rules)) {
+        hidden_mw_[row] += part * mva.real();
+      }
       load.p_mw += part * mva.real();
       load.q_mvar += part * mva.imag();
     }
@@ -355,7 +411,12 @@ class Movables::Editor {
       }
       return load.in_service ? load.p_mw : 0;
     };
-    altered.loads.push_back({place, add(equipment_.loads[row], -1), add(now, 1), groups_.at(row)});
+    Alteration::LoadChange change{place, add(equipment_.loads[row], -1), add(now, 1), groups_.at(row)};
+    if (const auto hidden = hidden_mw_.find(row); hidden != hidden_mw_.end() && now.in_service) {
+      change.after_mw -= hidden->second;
+      altered.loads.push_back({place, 0, hidden->second, change.group});
+    }
+    altered.loads.push_back(change);
   }
 
   void place_shunt(std::int32_t row) {
@@ -407,7 +468,9 @@ class Movables::Editor {
   std::set<std::int32_t> sharing_;                    ///< The loads of the next `shed`, `receive` or `total`.
   std::map<std::int32_t, Generator*> sharing_units_;  ///< Likewise, by row.
   std::map<std::int32_t, Generator> other_units_;     ///< Those of other islands.
-  std::complex<double> shed_mva_;                     ///< What the last `shed` took.
+  std::complex<double> shed_mva_;                     ///< What the last `shed` took off loads.
+  std::map<std::int32_t, double> unit_falls_mw_;      ///< Likewise off units, by row.
+  std::map<std::int32_t, double> hidden_mw_;  ///< By load that feeds in: what it has received. It is load all the same.
 };
 
 Movables::Movables(const Grid& grid)

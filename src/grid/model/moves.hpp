@@ -46,7 +46,8 @@ struct Alteration {
     double after_mw = 0;
     std::int32_t group = 0;  ///< Shared by the loads of one scheme, and so by schemes with a load in common.
   };
-  std::vector<LoadChange> loads;  ///< One by one. `buses` has their sums.
+  std::vector<LoadChange> loads;             ///< One by one. `buses` has their sums.
+  std::map<std::int32_t, double> handed_mw;  ///< By generator: what others make in its place.
 
   void apply_to(Grid& grid) const;
 };

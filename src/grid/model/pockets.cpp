@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/rules.hpp"
 #include "grid/model/idle_devices.hpp"
 #include "grid/model/islands.hpp"
 #include "grid/model/range.hpp"
@@ -11,25 +12,55 @@
 namespace tieline::grid {
 namespace {
 
-Supply supply_of(const Generator& unit, const UnitControl& control) {
-  const bool is_machine = unit.in_service && !control.converter && !control.compensator;
+constexpr double unlimited = std::numeric_limits<double>::infinity();
+/// Stands for no limit in sums. No island has so much load.
+constexpr double plenty_mw = 1e9;
+/// Of their output. Units with less room cannot be told from those at their limits, nor bear an outage's losses.
+constexpr double least_room = 0.01;
+
+/// Where its owner has stated that the balance is found.
+bool is_first_reference(const Bus& bus) {
+  return bus.type == BusType::reference && bus.reference_rank == 0;
+}
+
+Supply supply_of(const Generator& unit, const UnitControl& control, const Bus& bus) {
+  if (!unit.in_service) {
+    return {};
+  }
+  const bool is_machine = !control.converter && !control.compensator;
+  const bool has_range = is_machine && unit.pmax_mw > std::max(unit.pmin_mw, 0.0);
+  const bool balances = is_machine && unit.pmax_mw == 0 && is_first_reference(bus);
+  const double most_mw = balances    ? plenty_mw
+                         : has_range ? std::max(unit.pg_mw, std::min(unit.pmax_mw, plenty_mw))
+                                     : unit.pg_mw;
   return {.holds_voltage = is_machine && unit.regulates && unit.qmax_mvar > unit.qmin_mvar,
-          .has_prime_mover = is_machine && unit.pmax_mw > std::max(unit.pmin_mw, 0.0),
-          .surplus_mw = unit.in_service ? unit.pg_mw : 0};
+          .has_prime_mover = has_range,
+          .surplus_mw = unit.pg_mw,
+          .spare_mw = most_mw,
+          .room_mw = most_mw - unit.pg_mw - least_room * std::abs(unit.pg_mw)};
 }
 
 Supply supply_of(const Bus& bus) {
-  return {.has_prime_mover = bus.type == BusType::reference && bus.reference_rank == 0,
-          .surplus_mw = -bus.pd_mw - bus.gs_mw};
+  const double drawn_mw = bus.pd_mw + bus.gs_mw;
+  return {.has_prime_mover = is_first_reference(bus), .surplus_mw = -drawn_mw, .spare_mw = -drawn_mw};
 }
 
 bool is_idle_outsider(const Generator& unit) {
   return unit.is_outsider && !unit.in_service;
 }
 
+/// Whether more is known of the network behind a tie than its flow. A voltage alone speaks for one without limits.
+bool has_known_range(double vm_pu, double pmin_mw, double pmax_mw) {
+  return (pmin_mw != 0 || pmax_mw != 0) && (vm_pu > 0 || pmax_mw != unlimited);
+}
+
+bool can_feed(double vm_pu, double pmin_mw, double pmax_mw) {
+  return vm_pu > 0 && pmax_mw > pmin_mw;
+}
+
 Sign sign_of(const Generator& outsider, const Grid& grid) {
-  if (outsider.vg_pu > 0) {
-    return Sign::has_voltage;
+  if (has_known_range(outsider.vg_pu, outsider.pmin_mw, outsider.pmax_mw)) {
+    return can_feed(outsider.vg_pu, outsider.pmin_mw, outsider.pmax_mw) ? Sign::has_voltage : Sign::none;
   }
   const double drawn_mw = grid.buses[outsider.bus].pd_mw;
   return drawn_mw < 0 ? Sign::delivers_power : drawn_mw > 0 ? Sign::takes_surplus : Sign::none;
@@ -55,6 +86,8 @@ void Supply::add(const Supply& other) {
   signs |= other.signs;
   infeed_mw += other.infeed_mw;
   surplus_mw += other.surplus_mw;
+  spare_mw += other.spare_mw;
+  room_mw += other.room_mw;
 }
 
 bool Supply::goes_by_flows() const {
@@ -63,7 +96,7 @@ bool Supply::goes_by_flows() const {
 
 Sign Supply::feeders() const {
   if (!goes_by_flows()) {
-    return !runs_itself() && has(Sign::has_voltage) ? Sign::has_voltage : Sign::none;
+    return has(Sign::has_voltage) && (!runs_itself() || spare_mw < 0 || room_mw < 0) ? Sign::has_voltage : Sign::none;
   }
   // A flow that covers little of the need was measured before the part was cut off, and may be a small plant's.
   if (has(Sign::delivers_power) && 2 * infeed_mw >= -surplus_mw) {
@@ -72,7 +105,7 @@ Sign Supply::feeders() const {
   return has(Sign::takes_surplus) && surplus_mw > 0 ? Sign::takes_surplus : Sign::none;
 }
 
-std::vector<std::int32_t> outsider_ties(const Grid& stated) {
+std::vector<std::int32_t> outsider_ties(const Grid& stated, Rules rules) {
   if (std::ranges::count(stated.ties, CenterId{}, &HalfTie::peer) == 0) {
     return {};
   }
@@ -80,16 +113,21 @@ std::vector<std::int32_t> outsider_ties(const Grid& stated) {
   std::vector<Supply> parts(joined.node_of.size());
   for (std::size_t row = 0; row < stated.generators.size(); ++row) {
     const Generator& unit = stated.generators[row];
-    parts[joined.bus_of[unit.bus]].add(supply_of(unit, stated.equipment->units[row]));
+    parts[joined.bus_of[unit.bus]].add(supply_of(unit, stated.equipment->units[row], stated.buses[unit.bus]));
   }
   for (std::size_t node = 0; node < stated.buses.size(); ++node) {
     parts[joined.bus_of[node]].add(supply_of(stated.buses[node]));
   }
   std::vector<std::int32_t> ties;
   for (std::int32_t tie = 0; tie < std::ssize(stated.ties); ++tie) {
-    if (const HalfTie& half = stated.ties[tie]; half.peer == CenterId{} && half.circuit.in_service &&
-                                                stated.buses[half.bus].type != BusType::isolated &&
-                                                !parts[joined.bus_of[half.bus]].runs_itself()) {
+    const HalfTie& half = stated.ties[tie];
+    const TieDetail& detail = stated.equipment->ties[tie];
+    // Sizes change with each snapshot, and add up over members. So they choose no topology.
+    const bool may_be_needed =
+        !parts[joined.bus_of[half.bus]].runs_itself() ||
+        (rule::megawatts_make_pockets(rules) && can_feed(detail.vm_pu, detail.pmin_mw, detail.pmax_mw));
+    if (half.peer == CenterId{} && half.circuit.in_service && stated.buses[half.bus].type != BusType::isolated &&
+        may_be_needed) {
       ties.push_back(tie);
     }
   }
@@ -98,16 +136,15 @@ std::vector<std::int32_t> outsider_ties(const Grid& stated) {
   return ties;
 }
 
-void add_outsider(std::int32_t branch, double vm_pu, Grid& grid) {
-  constexpr double unlimited = std::numeric_limits<double>::infinity();
+void add_outsider(std::int32_t branch, const TieDetail& tie, Grid& grid) {
   grid.generators.push_back({.element = grid.generators.empty() ? 1 : grid.generators.back().element + 1,
                              .bus = grid.branches[branch].to,
                              .qmax_mvar = unlimited,
                              .qmin_mvar = -unlimited,
-                             .vg_pu = vm_pu,
+                             .vg_pu = tie.vm_pu,
                              .in_service = false,
-                             .pmax_mw = unlimited,
-                             .pmin_mw = -unlimited,
+                             .pmax_mw = tie.pmax_mw,
+                             .pmin_mw = tie.pmin_mw,
                              .is_outsider = true});
 }
 
@@ -117,6 +154,10 @@ void start_outsider(Generator& outsider, Grid& grid) {
   const std::complex<double> drawn_mva(std::exchange(x_node.pd_mw, 0), std::exchange(x_node.qd_mvar, 0));
   const double far_pu = far_voltage_pu(grid.buses[tie.from], tie.circuit,
                                        (drawn_mva + std::complex(x_node.gs_mw, -x_node.bs_mvar)) / grid.base_mva);
+  if (!has_known_range(outsider.vg_pu, outsider.pmin_mw, outsider.pmax_mw)) {
+    outsider.pmin_mw = -unlimited;
+    outsider.pmax_mw = unlimited;
+  }
   x_node.type = BusType::reference;
   x_node.reference_rank = outsider_rank;
   x_node.vm_pu = outsider.vg_pu = outsider.vg_pu > 0 ? outsider.vg_pu : far_pu;
@@ -128,7 +169,7 @@ void start_outsider(Generator& outsider, Grid& grid) {
 std::vector<BusIndex> gauges_of_outsiders(const Grid& grid) {
   std::vector<BusIndex> buses;
   for (const Generator& unit : grid.generators) {
-    if (is_idle_outsider(unit) && sign_of(unit, grid) != Sign::has_voltage) {
+    if (is_idle_outsider(unit) && unit.vg_pu == 0) {
       buses.push_back(std::ranges::find(grid.branches, unit.bus, &Branch::to)->from);
     }
   }
@@ -144,7 +185,7 @@ void start_outsiders(const std::function<Sign(BusIndex)>& feeders_at, Grid& grid
   }
 }
 
-void feed_own_pockets(Grid& grid) {
+void feed_own_pockets(Grid& grid, Rules rules) {
   if (std::ranges::none_of(grid.generators, is_idle_outsider)) {
     return;
   }
@@ -155,7 +196,12 @@ void feed_own_pockets(Grid& grid) {
       supplies[islands[tie.bus]].signs.reset();
     }
   }
-  start_outsiders([&](BusIndex bus) { return supplies[islands[bus]].feeders(); }, grid);
+  start_outsiders(
+      [&](BusIndex bus) {
+        const Supply& supply = supplies[islands[bus]];
+        return supply.goes_by_size() && !rule::megawatts_make_pockets(rules) ? Sign::none : supply.feeders();
+      },
+      grid);
 }
 
 void remove_idle_outsiders(Grid& grid) {
@@ -174,16 +220,21 @@ std::vector<Supply> supplies_of(const Grid& grid, const std::vector<int>& part_o
   }
   for (const Generator& unit : grid.generators) {
     const Bus& bus = grid.buses[unit.bus];
-    Supply supply = supply_of(unit, unit.control);
+    Supply supply = supply_of(unit, unit.control, bus);
     supply.holds_voltage = supply.holds_voltage && bus.type != BusType::pq;
     if (is_idle_outsider(unit)) {
-      supply = {.infeed_mw = -bus.pd_mw, .surplus_mw = bus.pd_mw};
-      supply.signs.set(raw(sign_of(unit, grid)));
+      const Sign sign = sign_of(unit, grid);
+      const bool is_fixed = sign == Sign::none;
+      supply = {.infeed_mw = is_fixed ? 0 : -bus.pd_mw,
+                .surplus_mw = is_fixed ? 0 : bus.pd_mw,
+                .spare_mw = sign == Sign::has_voltage ? bus.pd_mw : 0};
+      supply.signs.set(raw(sign));
     }
     add(unit.bus, supply);
   }
   for (const DcTerminal& terminal : grid.dc_terminals) {
-    add(terminal.bus, {.surplus_mw = terminal.in_service ? terminal.p_mw : 0});
+    const double made_mw = terminal.in_service ? terminal.p_mw : 0;
+    add(terminal.bus, {.surplus_mw = made_mw, .spare_mw = made_mw});
   }
   return supplies;
 }

@@ -1,16 +1,18 @@
 #pragma once
 
-// A pocket is an island whose own units cannot run it: none holds a voltage, or none has a prime mover. Its ties to
-// non-members cannot be mere loads, so the networks behind them, its *outsiders*, hold its voltage and balance it.
+// A pocket is an island whose own units cannot run it: none holds a voltage, none has a prime mover, or they are too
+// small. Its ties to non-members cannot be mere loads, so the networks behind them, its *outsiders*, hold its voltage
+// and balance it.
 //
-// The topology step puts an outsider, which is off, behind each such tie of a part that cannot run itself. Whoever sees
+// The topology step puts an outsider, which is off, behind each such tie that might be needed. Whoever sees
 // the whole island starts them: that step if the part has no tie to a member, and otherwise the base case's driver.
 
 #include <bitset>
 #include <functional>
 #include <vector>
 
-#include "grid/model/model.hpp"
+#include "base/federation.hpp"
+#include "grid/model/equipment.hpp"
 
 namespace tieline::grid {
 
@@ -28,33 +30,39 @@ struct Supply {
   std::bitset<raw(Sign::has_voltage) + 1> signs;  ///< Of its outsiders that are off.
   double infeed_mw = 0;                           ///< From those.
   double surplus_mw = 0;                          ///< Without those.
+  // Its units are too small if either is negative.
+  double spare_mw = 0;  ///< What they can make beyond its load, if the outsiders with a voltage take nothing.
+  double room_mw = 0;   ///< What they can make beyond their output, less a margin for the rounding of files.
 
   void add(const Supply& other);
+  /// By the kind of its units.
   [[nodiscard]] bool runs_itself() const { return holds_voltage && has_prime_mover; }
   [[nodiscard]] bool has(Sign sign) const { return sign != Sign::none && signs[raw(sign)]; }
   /// Of a whole island: which of its outsiders feed it.
   [[nodiscard]] Sign feeders() const;
   /// Whether that depends on its powers.
   [[nodiscard]] bool goes_by_flows() const;
+  /// Whether it depends on the size of its units.
+  [[nodiscard]] bool goes_by_size() const { return runs_itself() && has(Sign::has_voltage); }
 };
 
 /// The positions of the ties of a named model that get an outsider in this state.
-std::vector<std::int32_t> outsider_ties(const Grid& stated);
+std::vector<std::int32_t> outsider_ties(const Grid& stated, Rules rules);
 
 // The rest is for bus-branch grids.
 
-/// At the to end of such a tie. It would hold `vm_pu`, or at 0 the voltage that follows from the load there and the
-/// stored voltage of the from end.
-void add_outsider(std::int32_t branch, double vm_pu, Grid& grid);
-/// Turns the load at its bus into its output, which has no limits. The bus keeps its angle, since the solver takes a
-/// reference's angle from the model, whatever the snapshot.
+/// At the to end of such a tie. It would hold the tie's `vm_pu`, or at 0 the voltage that follows from the load there
+/// and the stored voltage of the from end.
+void add_outsider(std::int32_t branch, const TieDetail& tie, Grid& grid);
+/// Turns the load at its bus into its output, with no limits but the tie's range. The bus keeps its angle, since the
+/// solver takes a reference's angle from the model, whatever the snapshot.
 void start_outsider(Generator& outsider, Grid& grid);
 /// The buses from whose stored voltage an outsider that is still off would take its own.
 std::vector<BusIndex> gauges_of_outsiders(const Grid& grid);
 /// Those whose sign is the one that `feeders_at` gives for their bus.
 void start_outsiders(const std::function<Sign(BusIndex)>& feeders_at, Grid& grid);
 /// Those of the pockets that have no tie to a member.
-void feed_own_pockets(Grid& grid);
+void feed_own_pockets(Grid& grid, Rules rules);
 void remove_idle_outsiders(Grid& grid);
 
 /// By part. `part_of` is by bus, and negative for one that is in none.

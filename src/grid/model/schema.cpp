@@ -200,7 +200,9 @@ TableSchema tie_table() {
            field<details, &TieDetail::former_boundary>(text("former_boundary")),
            field<details, &TieDetail::far_g_pu>(real("far_g_pu")),
            field<details, &TieDetail::far_b_pu>(real("far_b_pu")),
-           field<details, &TieDetail::vm_pu>(real("vm_pu", 0, Range::setpoint_or_none))}));
+           field<details, &TieDetail::vm_pu>(real("vm_pu", 0, Range::setpoint_or_none)),
+           field<details, &TieDetail::pmin_mw>(real("pmin_mw", -unlimited, Range::lower_limit)),
+           field<details, &TieDetail::pmax_mw>(real("pmax_mw", unlimited, Range::upper_limit))}));
 }
 
 TableSchema gen_table() {
@@ -300,7 +302,8 @@ TableSchema limit_table() {
        field<rows, &FlowLimit::at_to_end>(word("end", {"from", "to"}, required)),
        field<rows, &FlowLimit::unit>(word("unit", {"MVA", "A", "MW"}, required)),
        field<rows, &FlowLimit::value>(real("value", required, Range::rating)),
-       field<rows, &FlowLimit::duration_s>(real("duration_s", unlimited, Range::duration))});
+       field<rows, &FlowLimit::duration_s>(real("duration_s", unlimited, Range::duration)),
+       field<rows, &FlowLimit::outages_only>(flag("outages_only", false))});
 }
 
 TableSchema tap_table() {

@@ -64,6 +64,8 @@ enum class Field : std::uint8_t {
   load_q_current,
   load_q_impedance,
   tie_vm,
+  tie_pmin,
+  tie_pmax,
 };
 
 struct Reading {
@@ -94,8 +96,8 @@ void judge_state(const Grid& grid, const Snapshot& snapshot, std::string_view fi
 std::string write_snapshot(const Snapshot& snapshot, const Grid& grid, Coverage coverage);
 
 /// `grid` with the snapshot's values in place of its own.
-Grid with_readings(Grid grid, const Snapshot& snapshot);
+Grid with_readings(Grid grid, const Snapshot& snapshot, Rules rules = Rules::current);
 /// The same, and a named model then goes through the topology step.
-Grid with_snapshot(Grid grid, const Snapshot& snapshot);
+Grid with_snapshot(Grid grid, const Snapshot& snapshot, Rules rules = Rules::current);
 
 }  // namespace tieline::grid

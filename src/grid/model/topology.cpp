@@ -138,9 +138,9 @@ class Merger {
     }
     if (rule::outsiders_feed_pockets(rules)) {
       for (const std::int32_t tie : topology.outsider_ties) {
-        add_outsider(places_.of_tie[tie], equipment_.ties[tie].vm_pu, grid_);
+        add_outsider(places_.of_tie[tie], equipment_.ties[tie], grid_);
       }
-      feed_own_pockets(grid_);
+      feed_own_pockets(grid_, rules);
     }
     level_gauge_loops(grid_, rules);
     grid_.limits = stated.limits;
@@ -510,7 +510,7 @@ Topology topology_of(const Grid& model, const std::vector<NodePair>& links) {
   return topology;
 }
 
-Topology topology_of(const Grid& stated) {
+Topology topology_of(const Grid& stated, Rules rules) {
   const Equipment& equipment = *stated.equipment;
   Topology topology = topology_of(stated, Snapshot());
   for (std::int32_t branch = 0; branch < std::ssize(equipment.branches); ++branch) {
@@ -518,7 +518,7 @@ Topology topology_of(const Grid& stated) {
       topology.open_ends[branch] = end;
     }
   }
-  topology.outsider_ties = outsider_ties(stated);
+  topology.outsider_ties = outsider_ties(stated, rules);
   return topology;
 }
 
@@ -562,7 +562,7 @@ Grid bus_branch_grid(const Grid& stated, const Topology& topology, Rules rules) 
 }
 
 Placement placement_of(const Grid& stated, Rules rules) {
-  return Merger(stated, topology_of(stated), rules).placement();
+  return Merger(stated, topology_of(stated, rules), rules).placement();
 }
 
 std::vector<std::int32_t> closed_gauges(const Grid& model, const Snapshot& snapshot, Rules rules) {
@@ -603,9 +603,9 @@ std::vector<BusIndex> true_buses(const Grid& grid) {
   return firsts;
 }
 
-Grid with_snapshot(Grid grid, const Snapshot& snapshot) {
-  grid = with_readings(std::move(grid), snapshot);
-  return grid.equipment ? bus_branch_grid(grid, topology_of(grid)) : std::move(grid);
+Grid with_snapshot(Grid grid, const Snapshot& snapshot, Rules rules) {
+  grid = with_readings(std::move(grid), snapshot, rules);
+  return grid.equipment ? bus_branch_grid(grid, topology_of(grid, rules), rules) : std::move(grid);
 }
 
 Grid with_retained_switches(Grid grid, std::span<const Outage> outages) {

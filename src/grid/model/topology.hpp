@@ -43,7 +43,7 @@ bool conducts(const Grid& grid, const auto& closed) {
 }
 
 /// `stated` is a named model with a snapshot's readings, here and below.
-Topology topology_of(const Grid& stated);
+Topology topology_of(const Grid& stated, Rules rules = Rules::current);
 /// The same, from the switches' readings alone.
 Topology topology_of(const Grid& model, const Snapshot& snapshot);
 

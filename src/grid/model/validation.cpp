@@ -263,7 +263,12 @@ std::optional<Flaw> find_flaw_in_state(const Grid& stated, Physics physics) {
     return contradiction_in(stated, physics);
   }
   const Equipment& equipment = *stated.equipment;
-  const Grid merged = bus_branch_grid(stated, topology_of(stated), physics.rules);
+  if (Found flaw = first_flaw(Table::tie, equipment.ties, [](const TieDetail& tie) {
+        return tie.pmin_mw > tie.pmax_mw ? "pmin_mw is above pmax_mw" : "";
+      })) {
+    return flaw;
+  }
+  const Grid merged = bus_branch_grid(stated, topology_of(stated, physics.rules), physics.rules);
   for (Found flaw : {missing_step(Table::tap, equipment.taps, equipment.tap_steps, &TapStep::tap),
                      missing_step(Table::shunt, equipment.shunts, equipment.shunt_steps, &ShuntStep::shunt),
                      shared_slope(merged), contradiction_in(merged, physics)}) {

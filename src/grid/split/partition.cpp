@@ -216,6 +216,9 @@ std::vector<BusIndex> anchors_of(const Outage& outage, const Grid& whole, const 
   for (const std::int32_t branch : outage.branches) {
     nodes.push_back(whole.branches[branch].from);
   }
+  for (const std::int32_t tie : outage.ties) {
+    nodes.push_back(whole.ties[tie].bus);
+  }
   for (const std::int32_t unit : outage.generators) {
     nodes.push_back(whole.generators[unit].bus);
   }
@@ -265,8 +268,8 @@ Topology inseparable_nodes(const Grid& whole, std::span<const Outage> outages, b
     join(shunt.bus, shunt.regulated_bus);
   }
   for (const TapChanger& changer : equipment.taps) {
-    join(whole.branches[changer.branch].from, whole.branches[changer.branch].to);
-    join(whole.branches[changer.branch].from, changer.regulated_bus);
+    join(bus_at_end(whole, changer.branch, false), bus_at_end(whole, changer.branch, true));
+    join(bus_at_end(whole, changer.branch, false), changer.regulated_bus);
   }
   const NodesOfSchemes schemes = nodes_of_schemes(whole);
   NodesOfSchemes together = schemes;
@@ -292,7 +295,10 @@ void partition_nodes(Grid& whole, int areas, std::span<const Outage> outages) {
                     areas, groups.node_of.size()));
   }
   Grid coarse = bus_branch_grid(whole, groups);
-  std::erase_if(coarse.branches, [](const Branch& branch) { return branch.from == branch.to; });
+  coarse.buses.resize(groups.node_of.size());  // No area may be only the far bus of a tie.
+  std::erase_if(coarse.branches, [&](const Branch& branch) {
+    return branch.from == branch.to || branch.to >= std::ssize(coarse.buses);
+  });
   partition(coarse, areas);
   for (std::size_t node = 0; node < whole.buses.size(); ++node) {
     whole.buses[node].area = coarse.buses[groups.bus_of[node]].area;
@@ -302,7 +308,7 @@ void partition_nodes(Grid& whole, int areas, std::span<const Outage> outages) {
 }  // namespace
 
 void partition(Grid& whole, int areas, std::span<const Outage> outages) {
-  if (whole.equipment && whole.ties.empty()) {
+  if (whole.equipment && is_whole_study(whole)) {
     partition_nodes(whole, areas, outages);
     return;
   }

@@ -89,6 +89,9 @@ std::map<CenterId, Model> split_grid(const Grid& whole) {
       add_ties(whole, branch, local, models);
     }
   }
+  for (const HalfTie& tie : whole.ties) {
+    models[owner(whole, tie.bus)].grid.ties.emplace_back(tie).bus = local[tie.bus];
+  }
   for (auto& [center, model] : models) {
     if (whole.equipment) {
       add_equipment(whole, model.grid);
@@ -104,6 +107,9 @@ CenterId outage_owner(const Grid& whole, const Outage& outage, const NodesOfSche
   holders.reserve(outage.branches.size() + outage.generators.size() + outage.dc_lines.size());
   for (const std::int32_t branch : outage.branches) {
     holders.push_back({owner(whole, whole.branches[branch].from), owner(whole, whole.branches[branch].to)});
+  }
+  for (const std::int32_t tie : outage.ties) {
+    holders.push_back({owner(whole, whole.ties[tie].bus), owner(whole, whole.ties[tie].bus)});
   }
   for (const std::int32_t unit : outage.generators) {
     holders.push_back({owner(whole, whole.generators[unit].bus), owner(whole, whole.generators[unit].bus)});
@@ -133,13 +139,20 @@ std::int32_t position_of(const std::vector<Row>& rows, std::int32_t element) {
 
 Outage localise(const Grid& whole, const Outage& outage, const Grid& part, RowFinder& finder) {
   Outage local{.id = outage.id};
+  const auto add_tie = [&](std::int32_t element) {
+    local.ties.push_back(finder.by_number(Table::branch, element).value() -
+                         static_cast<std::int32_t>(part.branches.size()));
+  };
   for (const std::int32_t position : outage.branches) {
     const Branch& branch = whole.branches[position];
     if (owner(whole, branch.from) == owner(whole, branch.to)) {
       local.branches.push_back(position_of(part.branches, branch.element));
     } else {
-      local.ties.push_back(position_of(part.ties, branch.element));
+      add_tie(branch.element);
     }
+  }
+  for (const std::int32_t position : outage.ties) {
+    add_tie(whole.ties[position].element);
   }
   for (const std::int32_t position : outage.generators) {
     local.generators.push_back(position_of(part.generators, whole.generators[position].element));
@@ -155,9 +168,14 @@ Outage localise(const Grid& whole, const Outage& outage, const Grid& part, RowFi
 
 }  // namespace
 
+bool is_whole_study(const Grid& grid) {
+  return std::ranges::all_of(grid.ties, [](const HalfTie& tie) { return tie.peer == CenterId{}; });
+}
+
 std::map<CenterId, Model> split(const Grid& whole, std::span<const Outage> outages) {
-  if (!whole.ties.empty()) {
-    throw InputError("the case has a table mpc.tie, so it is one center's model and not a whole study");
+  if (!is_whole_study(whole)) {
+    throw InputError(
+        "the case has ties to peers, as in a table mpc.tie, so it is one center's model and not a whole study");
   }
   std::map<CenterId, Model> models = split_grid(whole);
   std::map<CenterId, RowFinder> finders;

@@ -8,6 +8,9 @@
 
 namespace tieline::grid {
 
+/// It has no tie to a peer. It may have ties to non-members, which stay with the centers of their buses.
+bool is_whole_study(const Grid& grid);
+
 /// Sets every bus's `area` to one of 1 to `areas`, in connected parts of like size, avoiding awkward ties.
 /// No border parts a named model's substation, a device from what it watches, or the elements of one of its `outages`.
 void partition(Grid& whole, int areas, std::span<const Outage> outages = {});

@@ -5,6 +5,7 @@
 #include "base/check.hpp"
 #include "grid/model/fields.hpp"
 #include "grid/model/schema.hpp"
+#include "grid/model/topology.hpp"
 
 namespace tieline::grid {
 namespace {
@@ -48,7 +49,7 @@ class EquipmentSplitter {
   }
 
   [[nodiscard]] bool holds_end(std::int32_t branch, bool at_to_end) const {
-    return is_here(Table::bus, at_to_end ? whole_.branches[branch].to : whole_.branches[branch].from);
+    return is_here(Table::bus, bus_at_end(whole_, branch, at_to_end));
   }
 
   void match_network() {
@@ -89,7 +90,10 @@ class EquipmentSplitter {
     choose_referred(Table::voltage_level, Table::bus, [&](auto row) { return equipment_.nodes[row].voltage_level; });
     choose_referred(Table::substation, Table::voltage_level,
                     [&](auto row) { return equipment_.voltage_levels[row].substation; });
-    choose_referred(Table::transformer, Table::branch, [&](auto row) { return equipment_.branches[row].transformer; });
+    choose_referred(Table::transformer, Table::branch, [&](auto row) {
+      const auto tie = row - std::ssize(whole_.branches);
+      return tie < 0 ? equipment_.branches[row].transformer : equipment_.ties[tie].transformer;
+    });
   }
 
   void choose_schemes() {
@@ -165,6 +169,11 @@ class EquipmentSplitter {
       }
     }
     for (const std::int32_t branch : sources_[raw(Table::branch)]) {
+      if (const auto tie = branch - std::ssize(whole_.branches); tie >= 0) {
+        own.ties.emplace_back(equipment_.ties[tie]).transformer =
+            local(Table::transformer, equipment_.ties[tie].transformer);
+        continue;
+      }
       const std::int32_t transformer = local(Table::transformer, equipment_.branches[branch].transformer);
       own.branches.size() < draft_.grid.branches.size() ? own.branches.push_back({transformer})
                                                         : own.ties.push_back({transformer});
@@ -183,7 +192,8 @@ class EquipmentSplitter {
   void fit_to_ties() {
     Grid& part = draft_.grid;
     for (FlowLimit& limit : part.limits) {
-      limit.at_to_end = limit.at_to_end && limit.branch < std::ssize(part.branches);
+      limit.at_to_end = limit.at_to_end && (limit.branch < std::ssize(part.branches) ||
+                                            part.ties[limit.branch - part.branches.size()].peer == CenterId{});
     }
     for (const std::int32_t row : sources_[raw(Table::scheme)]) {
       if (const Scheme& scheme = equipment_.schemes[row];

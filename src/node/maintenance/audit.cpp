@@ -16,6 +16,7 @@
 #include "node/settings/layout.hpp"
 #include "proto/stored.pb.h"
 #include "round/model_cache.hpp"
+#include "solver/islands/dc_lines.hpp"
 #include "solver/results/packed_results.hpp"
 #include "solver/results/results.hpp"
 #include "solver/results/solved_case.hpp"
@@ -141,11 +142,14 @@ class Audit {
         round::prepare_model(config_.self.center, config_.center_key, physics_of(seal_), blob(own->model(), "model"));
     require(solver_ != nullptr, "the model cannot be read");
     readings_ = grid::decode_snapshot(submission.readings());
-    area_ = grid::with_snapshot(solver_->model().grid, readings_);
+    area_ = grid::with_snapshot(solver_->model().grid, readings_, solver_->physics().rules);
     const Blob assessment = blob(record_.assessment(), "public part");
     const std::optional<std::string> roster = solver::roster_of(*assessment.content);
     solver::unpack(*assessment.content, roster ? *blob(*roster, "roster of outages").content : "", assessment_);
     solver::unpack(*blob(seal_.results(), "area's result").content, assessment_, results_);
+    peer::BaseResult base;
+    require(base.ParseFromString(results_.base_result()), "the area's result has that of the base case");
+    solver::run_lone_ends(base.lone_dc_ends(), area_);
     require(store::has_records_of(*store::read_rows(config_.data_dir), part_of(record_, *own)),
             fmt::format("the store's record of solution {} or of its model is missing, so it would not be restored",
                         record_.snapshot()));

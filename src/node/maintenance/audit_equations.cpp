@@ -127,7 +127,7 @@ double audit_dc_lines(const grid::Grid& area, const solver::AreaReport& report, 
     const double error_mw = found.power_mva.real() - (found.running ? terminal.p_mw : 0);
     worst = std::max(worst,
                      within_tolerance(error_mw / base_mva_of(area, rules), "the power of DC line", terminal.element));
-    if (rule::joins_dc_terminals(rules) && !report.buses[terminal.bus].unsolved &&
+    if (rule::joins_dc_terminals(rules) && !report.buses[terminal.bus].unsolved && !terminal.is_alone &&
         running.try_emplace(terminal.element, found.running).first->second != found.running) {
       throw std::runtime_error(fmt::format("DC line {} runs at one end only", terminal.element));
     }

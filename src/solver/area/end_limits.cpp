@@ -19,7 +19,8 @@ bool is_set(const grid::FlowLimit& limit) {
   return limit.value > 0 && std::isfinite(limit.value);
 }
 
-/// The positions of the limits that count, by gauge and then from the longest duration down.
+/// The positions of the limits that count, by gauge, with those for outages only first, and then from the longest
+/// duration down.
 std::vector<int> ladders_of(const grid::Grid& grid, Rules rules) {
   std::vector<int> positions;
   for (int position = 0; position < std::ssize(grid.limits); ++position) {
@@ -27,7 +28,9 @@ std::vector<int> ladders_of(const grid::Grid& grid, Rules rules) {
       positions.push_back(position);
     }
   }
-  const auto rung = [&](int at) { return std::pair(gauge_of(grid.limits[at]), -grid.limits[at].duration_s); };
+  const auto rung = [&](int at) {
+    return std::tuple(gauge_of(grid.limits[at]), !grid.limits[at].outages_only, -grid.limits[at].duration_s);
+  };
   std::ranges::sort(positions, {}, [&](int at) { return std::tuple(rung(at), grid.limits[at].value, at); });
   if (rule::keeps_one_limit_a_rung(rules)) {
     positions.erase(std::ranges::unique(positions, {}, rung).begin(), positions.end());
@@ -71,10 +74,14 @@ std::vector<EndLimit> end_limits(const grid::Grid& grid, const Network& network,
   std::vector<EndLimit> limits;
   for (const int position : ladders_of(grid, network.rules)) {
     const grid::FlowLimit& limit = grid.limits[position];
+    if (limit.outages_only && lasting_s == for_ever_s) {
+      continue;
+    }
     const EndLimit found{gauge_of(limit), position, limit.value / gauge_of(limit).scale(grid, network)};
     const bool lasts = limit.duration_s >= lasting_s;
     if (!limits.empty() && limits.back().gauge == found.gauge) {
-      limits.back() = lasts && found.threshold_pu > limits.back().threshold_pu ? found : limits.back();
+      const bool is_replaced = grid.limits[limits.back().position].outages_only && !limit.outages_only;
+      limits.back() = lasts && !is_replaced && found.threshold_pu > limits.back().threshold_pu ? found : limits.back();
     } else if (lasts || rule::falls_back_on_short_limits(network.rules)) {
       limits.push_back(found);
     }
@@ -97,10 +104,12 @@ Endurance::Endurance(const grid::Grid& grid, Rules rules) {
   }
 }
 
-double Endurance::allowed_s(const Gauge& gauge, double value) const {
+double Endurance::allowed_s(const grid::FlowLimit& passed, double value) const {
   double longest_s = 0;
-  for (const grid::FlowLimit& limit : std::ranges::equal_range(limits_, gauge, {}, gauge_of)) {
-    longest_s = value <= limit.value ? std::max(longest_s, limit.duration_s) : longest_s;
+  for (const grid::FlowLimit& limit : std::ranges::equal_range(limits_, gauge_of(passed), {}, gauge_of)) {
+    if (value <= limit.value && limit.outages_only == passed.outages_only) {
+      longest_s = std::max(longest_s, limit.duration_s);
+    }
   }
   return longest_s;
 }

@@ -47,7 +47,8 @@ struct EndLimit {
 };
 
 /// For each gauge that has any, the highest limit that may last so long, or else the one that lasts longest. Of
-/// equal durations only the lowest counts. They are in order of gauge.
+/// equal durations only the lowest counts. They are in order of gauge. `for_ever_s` is the base case's time. For any
+/// other, a gauge's limits for outages only replace the rest.
 std::vector<EndLimit> end_limits(const grid::Grid& grid, const Network& network, double lasting_s);
 std::span<const EndLimit> limits_on(std::span<const EndLimit> limits, int line);
 /// Null if there is none.
@@ -57,8 +58,8 @@ const EndLimit* limit_of(std::span<const EndLimit> limits, const Gauge& gauge);
 class Endurance {
  public:
   Endurance(const grid::Grid& grid, Rules rules);
-  /// The longest duration among the limits that `value` keeps to, or 0.
-  [[nodiscard]] double allowed_s(const Gauge& gauge, double value) const;
+  /// The longest duration among the limits that `value` keeps to, or 0. Only those of the same stage as `passed` count.
+  [[nodiscard]] double allowed_s(const grid::FlowLimit& passed, double value) const;
 
  private:
   std::vector<grid::FlowLimit> limits_;  ///< In order of gauge.

@@ -66,20 +66,23 @@ void limit_reactive(Unit& unit, double q_min, double q_max, Physics physics) {
 void add_dc_terminals(const grid::Grid& grid, Physics physics, Network& network) {
   std::map<std::int32_t, int> first_ends;
   for (const grid::DcTerminal& terminal : grid.dc_terminals) {
-    Unit& unit =
-        network.units.emplace_back(Unit{.bus = terminal.bus,
-                                        .element = terminal.element,
-                                        .running = terminal.in_service,
-                                        .is_converter = true,
-                                        .may_regulate = terminal.vm_pu > 0,
-                                        .link = {raw(terminal.peer), terminal.link},
-                                        .scheduled = Complex(terminal.p_mw, terminal.q_mvar) / network.base_mva,
-                                        .set_point = terminal.vm_pu});
+    Unit& unit = network.units.emplace_back(
+        Unit{.bus = terminal.bus,
+             .element = terminal.element,
+             .running = terminal.in_service,
+             .is_converter = true,
+             .may_regulate = terminal.vm_pu > 0,
+             .link = terminal.is_alone ? DcLink() : DcLink{raw(terminal.peer), terminal.link},
+             .scheduled = Complex(terminal.p_mw, terminal.q_mvar) / network.base_mva,
+             .set_point = terminal.vm_pu});
     limit_reactive(unit, terminal.qmin_mvar / network.base_mva, terminal.qmax_mvar / network.base_mva, physics);
     for (std::size_t own = 0; terminal.unit != 0 && own < grid.generators.size(); ++own) {
       if (grid.generators[own].element == terminal.unit) {
         network.units[own].link = unit.link;
       }
+    }
+    if (terminal.is_alone) {
+      continue;
     }
     const int index = static_cast<int>(network.units.size()) - 1;
     if (const auto [first, is_first] = first_ends.try_emplace(terminal.element, index);

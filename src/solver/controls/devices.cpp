@@ -159,8 +159,10 @@ Stake Devices::shed(const std::function<bool(Node)>& is_lit, const Change& chang
   for (const auto& [index, unit] : altered.generators) {
     const bool is_the_outage = std::ranges::count(change.units, index) > std::ranges::count(change.shed_units, index);
     if (by_sign && is_lit(unit.bus) && !is_the_outage) {
-      sum.load_mw += if_any(fall(-output_mw(grid_.generators[index]), -output_mw(unit)));
-      sum.generation_mw += if_any(fall(output_mw(grid_.generators[index]), output_mw(unit)));
+      const auto handed = altered.handed_mw.find(index);
+      const double after_mw = output_mw(unit) + (handed == altered.handed_mw.end() ? 0 : handed->second);
+      sum.load_mw += if_any(fall(-output_mw(grid_.generators[index]), -after_mw));
+      sum.generation_mw += if_any(fall(output_mw(grid_.generators[index]), after_mw));
     }
   }
   return sum;

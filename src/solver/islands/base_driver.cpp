@@ -159,6 +159,7 @@ class BaseDriver final : public ScriptedDriver {
       *message.mutable_shared_circuits() = shared_circuits_;
     }
     *message.mutable_fed_pieces() = fed_pieces_;
+    *message.mutable_lone_dc_ends() = dc_lines_.lone;
   }
 
   /// The terms say which outsiders run, whose power is no load.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "grid/model/agreement.hpp"
+#include "grid/model/dc_lines.hpp"
 #include "solver/sort_unique.hpp"
 
 namespace tieline::solver {
@@ -35,10 +36,23 @@ bool is_dark(const Declared& declared, const std::vector<Part>& parts) {
 
 }  // namespace
 
+void run_lone_ends(const DcEnds& lone_ends, grid::Grid& grid) {
+  for (const peer::DcEnd& end : lone_ends) {
+    for (grid::DcTerminal& terminal : grid.dc_terminals) {
+      if (CenterId{end.peer()} == terminal.peer && std::cmp_equal(end.line(), terminal.element)) {
+        grid::run_alone(terminal, grid);
+      }
+    }
+  }
+}
+
 void link_dc_lines(grid::Grid& grid, const Pieces& pieces) {
   const int untied = static_cast<int>(grid.ties.size());
   std::map<std::int32_t, grid::DcTerminal*> first_ends;
   for (grid::DcTerminal& terminal : grid.dc_terminals) {
+    if (terminal.is_alone) {
+      continue;
+    }
     if (terminal.peer != CenterId{}) {
       terminal.link = terminal.element;
     } else if (const auto [found, is_first] = first_ends.try_emplace(terminal.element, &terminal); !is_first) {
@@ -71,6 +85,7 @@ void declare_dc_lines(const grid::Grid& grid, const Pieces& pieces, peer::Outlin
     end.set_is_unit(terminal.unit != 0);
     const int piece = pieces.piece_of(terminal.bus);
     end.set_dark(piece < 0);
+    end.set_switched_off(terminal.is_switched_off);
     if (piece >= 0 && piece < std::ssize(grid.ties)) {
       end.set_piece(piece);
     }
@@ -106,6 +121,10 @@ DcLineList match_dc_ends(const PerCenter<peer::Outline>& outlines, const std::ve
     if (std::ranges::any_of(ends, [&](const Declared& each) { return is_dark(each, parts); })) {
       for (const CenterId center : std::set{ends.front().center, ends.back().center}) {
         list.dead[center].push_back(name_at(center, line));
+      }
+      const auto is_off = [](const Declared& each) { return each.end->switched_off(); };
+      if (ends.size() == 2 && std::ranges::count_if(ends, is_off) == 1) {
+        *list.lone.Add() = name_at(std::ranges::find_if_not(ends, is_off)->center, line);
       }
     } else if (!agree(ends)) {
       list.disputed.insert(line);

@@ -11,8 +11,14 @@
 
 namespace tieline::solver {
 
+using DcEnds = google::protobuf::RepeatedPtrField<peer::DcEnd>;
+
 /// Sets each terminal's `link`, and takes out the lines inside the area that have an end which is off or surely dark.
+/// A converter that runs alone has no link.
 void link_dc_lines(grid::Grid& grid, const Pieces& pieces);
+
+/// Lets those of the grid's converters run alone that can.
+void run_lone_ends(const DcEnds& lone_ends, grid::Grid& grid);
 
 /// Before the base case, a line between centers is declared whether or not it runs, with what its ends must agree on.
 void declare_dc_lines(const grid::Grid& grid, const Pieces& pieces, peer::Outline& outline);
@@ -28,6 +34,7 @@ peer::DcEnd name_at(CenterId center, const DcLineId& line);
 struct DcLineList {
   std::set<DcLineId> disputed;
   PerCenter<std::vector<peer::DcEnd>> dead;  ///< Those with a dark end.
+  DcEnds lone;                               ///< The ends of those whose other end is switched off.
 };
 
 DcLineList match_dc_ends(const PerCenter<peer::Outline>& outlines, const std::vector<Part>& parts);

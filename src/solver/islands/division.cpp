@@ -50,6 +50,7 @@ Division::Division(std::shared_ptr<const ModelSolver> solver, grid::Grid at_snap
     pieces_.emplace(*network);
   }
   if (!grid->dc_terminals.empty() && rule::joins_dc_terminals(physics.rules)) {
+    run_lone_ends(terms.lone_dc_ends, *grid);
     link_dc_lines(*grid, *pieces_);
     *network = build_network(*grid, physics);
   }

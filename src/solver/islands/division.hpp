@@ -56,13 +56,16 @@ class Division {
     peer::Circuits shared_circuits;
     IdleUnits idle_units;
     google::protobuf::RepeatedPtrField<peer::FedPiece> fed_pieces;
+    google::protobuf::RepeatedPtrField<peer::DcEnd> lone_dc_ends;
 
     /// Of a question of the base case, or of its result.
     static Terms of(const auto& message) {
-      return {message.base_decades(), message.shared_circuits(), IdleUnits::of(message), message.fed_pieces()};
+      return {message.base_decades(), message.shared_circuits(), IdleUnits::of(message), message.fed_pieces(),
+              message.lone_dc_ends()};
     }
     [[nodiscard]] bool are_usual() const {
-      return base_decades == 0 && shared_circuits.halves().empty() && !idle_units.share && fed_pieces.empty();
+      return base_decades == 0 && shared_circuits.halves().empty() && !idle_units.share && fed_pieces.empty() &&
+             lone_dc_ends.empty();
     }
   };
 

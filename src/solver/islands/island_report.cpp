@@ -275,7 +275,7 @@ ViolationReport& IslandReport::add_violation(const center::Violation& violation,
       const grid::FlowLimit& limit = grid_.limits[judged->position];
       row.limit = limit.value;
       row.passed = {limit.element, limit.at_to_end, limit.unit, limit.duration_s,
-                    endurance_.allowed_s(*gauge, row.value)};
+                    endurance_.allowed_s(limit, row.value)};
     }
   } else {
     const grid::Bus& bus = grid_.buses[index];

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <set>
 
 #include "base/malformed.hpp"
@@ -30,21 +31,53 @@ Supply supply_behind(const peer::Half& half) {
   return half.has_supply() ? Supply{told.holds_voltage(), told.has_prime_mover(), told.signs()} : Supply{true, true};
 }
 
-Task<double> sum_over(Channel& channel, const Part& part, Question::Quantity quantity) {
+struct Sum {
+  double low = 0;
+  double high = 0;
+};
+
+Task<Sum> sum_over(Channel& channel, const Part& part, Question::Quantity quantity,
+                   Question::Precision precision = Question::ONE_IN_64) {
   for (const auto& [center, pieces] : part.pieces) {
     Question& question = *channel.questions[center].mutable_survey();
     question.set_quantity(quantity);
-    question.set_precision(Question::ONE_IN_64);
+    question.set_precision(precision);
     question.add_groups()->mutable_pieces()->Assign(pieces.begin(), pieces.end());
   }
   co_await channel.exchange();
-  double sum = 0;
+  Sum sum;
   for (const auto& [center, pieces] : part.pieces) {
     const peer::SurveyAnswer& answer = channel.answers->at(center).survey();
-    require(answer.lows_size() == 1, "a survey has bounds for each group");
-    sum += answer.lows(0);
+    require(answer.lows_size() == 1 && answer.highs_size() == 1, "a survey has bounds for each group");
+    sum.low += answer.lows(0);
+    sum.high += answer.highs(0);
   }
   co_return sum;
+}
+
+/// A sum, only as precisely as its sign needs.
+Task<double> rough_sum_over(Channel& channel, const Part& part, Question::Quantity quantity) {
+  Sum sum;
+  for (const Question::Precision precision : {Question::FACTOR_16, Question::FACTOR_2, Question::ONE_IN_64}) {
+    sum = co_await sum_over(channel, part, quantity, precision);
+    if (sum.low >= 0 || sum.high < 0) {
+      break;
+    }
+  }
+  co_return std::midpoint(sum.low, sum.high);
+}
+
+double amount_of(const Supply& supply, Question::Quantity quantity) {
+  switch (quantity) {
+    case Question::SURPLUS:
+      return supply.surplus_mw;
+    case Question::INFEED:
+      return supply.infeed_mw;
+    case Question::SPARE:
+      return supply.spare_mw;
+    default:
+      return supply.room_mw;
+  }
 }
 
 void add_outsider(std::uint32_t piece, peer::Outline& outline) {
@@ -60,17 +93,17 @@ void add_outsider(std::uint32_t piece, peer::Outline& outline) {
   }
 }
 
-Sign sign_that_fed(const peer::Island& island, const FedPieces& fed) {
+/// Null if none did.
+const peer::FedPiece* piece_that_fed(const peer::Island& island, const FedPieces& fed) {
   const auto piece = std::ranges::find_if(fed, [&](const peer::FedPiece& each) {
     const auto member = std::ranges::find(island.members(), each.center(), &peer::Island::Member::center);
     return member != island.members().end() && std::ranges::count(member->pieces(), each.piece()) > 0;
   });
-  return piece != fed.end() && peer::FedPiece::Sign_IsValid(piece->sign()) ? static_cast<Sign>(piece->sign())
-                                                                           : Sign::none;
+  return piece != fed.end() && peer::FedPiece::Sign_IsValid(piece->sign()) ? &*piece : nullptr;
 }
 
-/// A stand-in has no flows to add up, so it tells which sign fed the island. It marks that with the bit of `none`,
-/// which no area sets.
+/// A stand-in has no flows or sizes to add up, so it tells which sign fed the island. It marks that with the bit of
+/// `none`, which no area sets.
 Sign recalled_sign(const Supply& supply) {
   for (const Sign sign : {Sign::takes_surplus, Sign::delivers_power, Sign::has_voltage}) {
     if (supply.signs[raw(Sign::none)] && supply.has(sign)) {
@@ -85,7 +118,8 @@ Sign recalled_sign(const Supply& supply) {
 void declare_supplies(const grid::Grid& grid, const Pieces& pieces, peer::Outline& outline) {
   const std::vector<Supply> supplies = supplies_by_piece(grid, pieces);
   for (peer::Half& half : *outline.mutable_halves()) {
-    if (half.breaker() == peer::Half::CLOSED && !supplies[half.piece()].runs_itself()) {
+    if (half.breaker() == peer::Half::CLOSED &&
+        (!supplies[half.piece()].runs_itself() || supplies[half.piece()].goes_by_size())) {
       Supply supply = supplies[half.piece()];
       half.mutable_supply()->set_holds_voltage(supply.holds_voltage);
       half.mutable_supply()->set_has_prime_mover(supply.has_prime_mover);
@@ -95,7 +129,7 @@ void declare_supplies(const grid::Grid& grid, const Pieces& pieces, peer::Outlin
 }
 
 bool asks_for_supply(const Question& question) {
-  return question.quantity() == Question::SURPLUS || question.quantity() == Question::INFEED;
+  return question.quantity() >= Question::SURPLUS;
 }
 
 peer::SurveyAnswer answer_supply(const grid::Grid& grid, const Pieces& pieces, const Question& question) {
@@ -104,11 +138,12 @@ peer::SurveyAnswer answer_supply(const grid::Grid& grid, const Pieces& pieces, c
   for (const Question::Group& group : question.groups()) {
     Supply together;
     for (const std::uint32_t piece : group.pieces()) {
-      require(piece < std::min(supplies.size(), grid.ties.size()) && !supplies[piece].runs_itself(),
-              "only a pocket is asked for its supply");
+      require(piece < std::min(supplies.size(), grid.ties.size()) &&
+                  (question.quantity() >= Question::SPARE || !supplies[piece].runs_itself()),
+              "only a pocket is asked for its flows");
       together.add(supplies[piece]);
     }
-    add_bounds(question.quantity() == Question::SURPLUS ? together.surplus_mw : together.infeed_mw, question, answer);
+    add_bounds(amount_of(together, question.quantity()), question, answer);
   }
   return answer;
 }
@@ -118,14 +153,23 @@ Task<FedPieces> feed_pockets(Channel& channel, std::vector<Part>& parts, PerCent
   for (Part& part : parts) {
     Supply whole;
     Sign recalled = Sign::none;
+    bool was_too_small = false;
     for_each_half(part, outlines, [&](CenterId, const peer::Half& half) {
       whole.add(supply_behind(half));
       recalled = std::max(recalled, recalled_sign(supply_behind(half)));
+      was_too_small = was_too_small || half.supply().was_too_small();
     });
     const bool is_recalled = recalled != Sign::none && !whole.runs_itself() && !whole.has(Sign::has_voltage);
     if (!is_recalled && whole.goes_by_flows()) {
-      whole.surplus_mw = co_await sum_over(channel, part, Question::SURPLUS);
-      whole.infeed_mw = co_await sum_over(channel, part, Question::INFEED);
+      whole.surplus_mw = (co_await sum_over(channel, part, Question::SURPLUS)).low;
+      whole.infeed_mw = (co_await sum_over(channel, part, Question::INFEED)).low;
+    } else if (whole.goes_by_size() && whole.signs[raw(Sign::none)]) {
+      whole.spare_mw = was_too_small ? -1 : 0;
+    } else if (whole.goes_by_size()) {
+      whole.spare_mw = co_await rough_sum_over(channel, part, Question::SPARE);
+      if (whole.spare_mw >= 0) {
+        whole.room_mw = co_await rough_sum_over(channel, part, Question::ROOM);
+      }
     }
     const Sign sign = is_recalled ? recalled : whole.feeders();
     std::set<std::pair<CenterId, std::uint32_t>> feeding;
@@ -140,6 +184,7 @@ Task<FedPieces> feed_pockets(Channel& channel, std::vector<Part>& parts, PerCent
       piece.set_center(raw(center));
       piece.set_piece(name);
       piece.set_sign(static_cast<peer::FedPiece::Sign>(sign));
+      piece.set_is_too_small(whole.goes_by_size() || was_too_small);
       add_outsider(name, outlines.at(center));
       part.has_unit = true;
     }
@@ -167,11 +212,16 @@ void recall_supplies(const peer::BaseResult& last, peer::Outline& outline) {
     if (!half.reaches_unit()) {
       continue;
     }
-    half.clear_supply();
+    peer::Supply& supply = *half.mutable_supply();
+    supply.set_holds_voltage(true);
+    supply.set_has_prime_mover(true);
+    supply.set_signs(1U << raw(Sign::none));
     for (const peer::Island& island : last.islands()) {
-      const Sign sign = sign_that_fed(island, last.fed_pieces());
-      if (sign != Sign::none && std::ranges::count(island.ties(), half.id()) > 0) {
-        half.mutable_supply()->set_signs(1U << raw(sign) | 1U << raw(Sign::none));
+      const peer::FedPiece* piece = piece_that_fed(island, last.fed_pieces());
+      if (piece != nullptr && std::ranges::count(island.ties(), half.id()) > 0) {
+        supply.Clear();
+        supply.set_signs(1U << static_cast<unsigned>(piece->sign()) | 1U << raw(Sign::none));
+        supply.set_was_too_small(piece->is_too_small());
       }
     }
   }

@@ -55,6 +55,8 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"Question.pieces", halves},
       {"Question.fed_pieces", 2 * ties},
       {"BaseResult.fed_pieces", 2 * ties},
+      {"Question.lone_dc_ends", dc_lines},
+      {"BaseResult.lone_dc_ends", dc_lines},
       {"Question.ties_with_slack", ties},
       {"BaseResult.ties_with_slack", ties},
       {"Questions.each", std::max(halves + 2, side_by_side)},
