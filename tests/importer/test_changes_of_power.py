@@ -316,7 +316,7 @@ def test_a_load_that_is_shed_whole_makes_no_reactive_power(program, tmp_path, sh
         (["pl=100 ql=50"], "DECREASE BUS 2 LOAD BY 60 MW\nDECREASE BUS 2 LOAD BY 60 MW", (0, 0)),
         (["pl=100 ql=50"], "INCREASE BUS 2 LOAD BY 100 MW\nDECREASE BUS 2 LOAD BY 160 MW", (40, 20)),
         (["pl=-40 ql=-20"], "DECREASE BUS 2 LOAD BY 30 MW", (-70, -35)),
-        (["pl=100", "loadid='2' pl=-80"], "DECREASE BUS 2 LOAD BY 30 MW", (0, 0)),
+        (["pl=100", "loadid='2' pl=-80"], "DECREASE BUS 2 LOAD BY 130 MW", (-80, 0)),
         (["pl=100", "ibus=3 pl=40 ql=10"], "MOVE 70 MW LOAD FROM BUS 3 TO BUS 2", (140, 10)),
     ],
 )
@@ -347,3 +347,44 @@ def test_a_statement_takes_a_plant_above_its_pmax(program, tmp_path):
     case["generator"].append(record("ibus=2 pg=90 pt=100 pb=80"))
     case["load"].append(record("ibus=1 pl=500"))
     assert "L-1-2-1" in violated(assessed_with(program, tmp_path, case, "INCREASE BUS 2 GENERATION BY 200 MW"))
+
+
+MIXED = ["ibus=1 pl=300", "ibus=2 pl=50 ql=20", "ibus=2 loadid='PV' pl=-45", "ibus=3 pl=70"]
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected", "lost_mw"),
+    [
+        ("DECREASE BUS 2 LOAD BY 4 MW", (1, 18.4), 4),
+        ("INCREASE BUS 2 LOAD BY 40 MW", (45, 36), 0),
+        ("SET BUS 2 LOAD TO 15 MW", (15, 24), 0),
+        ("MOVE 10 MW LOAD FROM BUS 2 TO BUS 3", (-5, 16), 0),
+        ("MOVE 50 PERCENT LOAD FROM BUS 2 TO BUS 3", (-20, 10), 0),
+    ],
+)
+def test_an_infeed_that_hides_a_load_bears_no_part(program, tmp_path, statement, expected, lost_mw):
+    case = FEEDERS | network(load=MIXED)
+    for folder in ("flows", "losses"):
+        (tmp_path / folder).mkdir()
+    assert drawn_after(program, tmp_path / "flows", case, statement) == pytest.approx(expected, abs=0.1)
+    losses = assessed_with(program, tmp_path / "losses", case, statement)["losses"]
+    assert sum(row["lost_load_mw"] + row["lost_generation_mw"] for row in losses) == pytest.approx(lost_mw)
+
+
+def test_load_that_is_moved_to_an_infeed_is_not_lost(program, tmp_path):
+    case = FEEDERS | network(load=["ibus=1 pl=300", "ibus=2 pl=-45", "ibus=3 pl=70"])
+    assert not assessed_with(program, tmp_path, case, MOVE)["losses"]
+
+
+@pytest.mark.parametrize(("status", "expected"), [(1, [0, 60]), (0, [20, 0])])
+def test_a_move_of_generation_delivers_what_it_takes(program, tmp_path, status, expected):
+    units = network(generator=["ibus=2 pg=20 pt=0 pb=0", f"ibus=3 pg=40 pt=0 pb=0 stat={status}"])["generator"]
+    (listed := tmp_path / "list.con").write_text(
+        "CONTINGENCY ONE\nMOVE 80 MW GENERATION FROM BUS 2 TO BUS 3\nEND\nEND\n"
+    )
+    case = FEEDERS | {"generator": FEEDERS["generator"] + units}
+    with published(program, study_of(program, tmp_path, case, "--outages", listed)) as federation:
+        [area] = areas(federation)
+        after = federation.replicas[0].get(f"/v1/solutions/1/area?contingency={area['contingencies'][0]['key']}")
+    assert [unit["p_mw"] for unit in after["generators"][1:]] == pytest.approx(expected)
+    assert not area["losses"]

@@ -180,3 +180,32 @@ def test_a_statement_that_fits_a_line_and_a_transformer_has_both_studied(read, t
     model = read(raw(changed(PLAIN, "transformer", "ibus=1 jbus=2")), own=True, outages=str(listed))
     assert model.outages.splitlines()[1:-1] == ["ONE,branch,L-1-2-1", "ONE other branch,branch,T-1-2-1"]
     assert model.lists("both a line and a transformer", "ONE")
+
+
+TIED = network(
+    bus=["ibus=1 baskv=230 ide=3", "ibus=2 baskv=230", "ibus=3 baskv=230 area=2", "ibus=4 baskv=230 area=2"],
+    load=["ibus=4 pl=50"],
+    generator=["ibus=1 pg=50"],
+    acline=[f"ibus={one} jbus={other} xpu=0.1" for one, other in ("12", "23", "34", "14")],
+    msline=["ibus=1 jbus=4 mslid='&1' dum1=2 dum2=3"],
+)
+
+
+def test_a_multi_section_tie_is_opened_as_far_as_the_area_has_it(listing):
+    model = listing("CONTINGENCY TIE\nOPEN LINE FROM BUS 1 TO BUS 4 CKT &1\nEND", case=TIED, area=1)
+    assert [row["element"] for row in csv.DictReader(model.outages.splitlines())] == ["L-1-2-1", "L-2-3-1", ""]
+    assert model.lists("charging stays on", "L-3-4-1")
+
+
+@pytest.mark.parametrize("abroad", ["OPEN LINE FROM BUS 3 TO BUS 4", "DISCONNECT BUS 4", "SET BUS 4 LOAD TO 9 MW"])
+def test_a_neighbours_outage_is_left_to_it_and_none_is_studied_in_part(listing, abroad):
+    own = "CONTINGENCY OWN\nOPEN LINE FROM BUS 1 TO BUS 2\n"
+    model = listing(f"{own}END\nCONTINGENCY FAR\n{abroad}\nEND", case=TIED, area=1)
+    assert model.outage_ids() == {"OWN"} and model.lists("left to their owners", "FAR")
+    assert listing(f"{own}{abroad}\nEND", case=TIED, area=1).refuses("another area's equipment", "OWN")
+
+
+@pytest.mark.parametrize("start", ["id\tkind\telement\n", "Contingency list for winter\nid\tkind\telement\n"])
+def test_a_list_with_tielines_header_is_no_con_file(read, tmp_path, start):
+    (listed := tmp_path / "list.csv").write_text(text := f"{start}Contingency 1\tbranch\tL-1-2-1\nend\t\t\n")
+    assert read(raw(CASE), own=True, outages=str(listed)).outages == text

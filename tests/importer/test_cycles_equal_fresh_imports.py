@@ -1,18 +1,20 @@
 """Whatever came before an export and whatever restarted, its solution is that of a fresh import."""
 
+import functools
 import random
 import re
 import subprocess
 
 import pytest
-from assessing import assessment, loadings
+from assessing import assessment, loadings, own_files
 from cgmes_case import of, packed, valley
 from drawn_networks import TwoStations, pandapower_states
 from feeders import edited, write_feeders
 from founding import founded, own_flows, submitted
-from raw_records import LINK, PLAIN, changed, raw
+from raw_records import LINK, PLAIN, changed, network, raw
 from raw_ring import Ring
 from sample_networks import FEEDERS, MEMBERS, pair
+from solving import solution_of, with_sv
 
 from harness.federation import now
 
@@ -111,8 +113,15 @@ def test_a_tap_moves_without_a_new_model_though_its_transformer_is_magnetised(pr
 
 @pytest.mark.parametrize("far_bus", [2, 5], ids=["inner", "tie"])
 def test_such_moves_give_the_flows_of_fresh_imports(program, tmp_path, far_bus):
+    def written(**state):
+        return Ring(**state).raw().replace(b"4,2,0,'T',1,1,1,0,0", b"4,%d,0,'T',1,1,1,0.01,-0.05" % far_bus)
+
+    @functools.cache
     def export(ratio):
-        return Ring(ratio=ratio).raw().replace(b"4,2,0,'T',1,1,1,0,0", b"4,%d,0,'T',1,1,1,0.01,-0.05" % far_bus)
+        buses, _ = solution_of(program, tmp_path, written(ratio=ratio))
+        return written(
+            ratio=ratio, voltages={int(name[1:]): (bus["vm_pu"], bus["va_deg"]) for name, bus in buses.items()}
+        )
 
     (first := tmp_path / "first.raw").write_bytes(export(1.0125))
     versions = set()
@@ -268,7 +277,9 @@ def check_one_model_each(program, folder, members, exports, slack_mva):
 def test_a_raw_ties_ratio_needs_no_model(program, tmp_path, ratio, members):
     files = [tmp_path / f"{each}.raw" for each in (1.01, 1.05)]
     for file in files:
-        file.write_bytes(pair({"transformer": [f"ibus=2 jbus=1 x1_2=0.1 wdg1rate1=5 {ratio}={file.stem}"]}))
+        file.write_bytes(
+            pair({"transformer": [f"ibus=2 jbus=1 x1_2=0.1 wdg1rate1=5 {ratio}={file.stem}"]}, far_deg=-1.22)
+        )
     check_one_model_each(program, tmp_path, members, files, 1e-4)
 
 
@@ -325,19 +336,24 @@ def test_a_reading_drifts_without_a_new_model(program, tmp_path, drift):
     assert moved == before, "it has registered a model"
 
 
-def export(*opened):
+def with_ends_open(*opened):
     """Dyke is the other area's. The line Out runs to it, and In from it."""
     case = valley(2, nodes=False)
     case.country = "NL"
     case.add("GeographicalRegion", "NL")
     case.add("SubGeographicalRegion", "NL-west", of("SubGeographicalRegion", Region="#NL"))
     case.place("Dyke").line("Out", "Glen", "Dyke", siemens=2e-4).line("In", "Dyke", "Glen", siemens=2e-4)
-    return packed(case.line("Spare", "Peak", "Dyke").load("Pumps", "Dyke", 50).disconnect(*opened).files())
+    return case.line("Spare", "Peak", "Dyke").load("Pumps", "Dyke", 50).disconnect(*opened)
 
 
 @pytest.mark.parametrize("members", [["west"], ["west", "east"]], ids="+".join)
 @pytest.mark.parametrize("end", ["Out-1", "In-1"])
 def test_a_tie_that_opens_at_one_end_gives_the_flows_of_a_fresh_import(program, tmp_path, members, end):
+    @functools.cache
+    def export(*opened):
+        case = with_ends_open(*opened)
+        return packed((case if "east" in members else with_sv(program, tmp_path, case)).files())
+
     def last_flows(folder, at_first, *later):
         folder.mkdir()
         (first := folder / "first.zip").write_bytes(export(*at_first))
@@ -352,3 +368,14 @@ def test_a_tie_that_opens_at_one_end_gives_the_flows_of_a_fresh_import(program, 
     fed = last_flows(tmp_path / "fed", [], ["Upper-1"], [end], [], [end], both)
     fresh = last_flows(tmp_path / "fresh", both, both)
     assert fed == {name: pytest.approx(flow, abs=1e-3) for name, flow in fresh.items()}
+
+
+def test_a_tap_with_an_impedance_table_on_three_windings_moves_without_a_new_model(program, tmp_path):
+    def export(ratio):
+        impedances = "r1_2=0.002 x1_2=0.08 r2_3=0.003 x2_3=0.11 r3_1=0.002 x3_1=0.09"
+        case = changed(PLAIN, "transformer", f"{impedances} windv1={ratio} tab1=1", row=0)
+        return raw(case | network(impcor=["points=0.9,0.8;1,1;1.1,1.3"]))
+
+    with own_files(program, tmp_path, {"solo": export(1)}) as centers:
+        models = {submitted(centers["solo"][1].take(f"{step}.raw", export(1 + step / 160)))[1] for step in range(1, 5)}
+    assert len(models) == 1

@@ -5,6 +5,7 @@ from cgmes_case import of, packed, valley
 from founding import founded, own_flows, submitted
 from importing import flows_in
 from sample_networks import TIES, iidm, iidm_network, pair
+from solving import with_sv
 from studying import HEADER, done
 
 HOME = {"Peak": (400, 0), "Glen": (400, -2)}
@@ -64,8 +65,7 @@ def test_a_flow_is_right_or_refused(program, tmp_path, left_out):
         """Bar is Dyke's second busbar, and is not coupled to it."""
         case = with_outsider(valley(2, nodes=False)).place("Bar", beside="Dyke")
         case.line("Out", "Glen", "Bar").line("Beyond", "Bar", "Dyke", ohms=15)
-        voltages = HOME | {"Bar": (400, -4), "Dyke": (400, -5)}
-        return with_voltages(case, {place: each for place, each in voltages.items() if place not in missing})
+        return packed(with_sv(program, tmp_path, case, missing).files())
 
     mw = flow_mw(program, tmp_path, export([]), export(left_out.split()))
     assert mw == pytest.approx(184, abs=2) or (left_out and mw is None)
@@ -167,15 +167,14 @@ def test_a_line_to_an_outsider_that_is_off_darkens_nothing_here(program, tmp_pat
     assert not alarms, f"it says {alarms}"
 
 
-def later_export(*parts, lag=2, load="Pumps", far_node="Dyke", lines=("Out",)):
+def later_export(*parts, lag=2, load="Pumps", far_node="Dyke"):
     """Dyke is the other area's. Each degree that it lags Glen is 92 MW."""
     case = valley(2, nodes=False)
     case.country = "NL"
     case.add("GeographicalRegion", "NL")
     case.add("SubGeographicalRegion", "NL-west", of("SubGeographicalRegion", Region="#NL"))
-    case.place("Dyke").load(load, "Dyke", 184)
-    for line in lines:
-        case.line(line, "Glen", "Dyke")
+    case.place("Dyke").load(load, "Dyke", 92 * lag)
+    case.line("Out", "Glen", "Dyke")
     for place, angle in (("Peak", 0), ("Glen", -2), (far_node, -2 - lag)):
         voltage = of("SvVoltage", TopologicalNode=f"#{place}", v=400, angle=angle)
         case.add("SvVoltage", f"{place}-sv", voltage, part="SV")
@@ -207,10 +206,10 @@ def test_an_export_without_those_voltages_is_refused(program, tmp_path, parts):
         assert flow_after(centers, 3, later_export("SSH", "SV", lag=1)) == pytest.approx(92, abs=2)
 
 
-def test_a_model_that_never_had_voltages_needs_none(program, tmp_path):
+def test_a_model_that_never_had_voltages_needs_them_too(program, tmp_path):
     (first := tmp_path / "first.zip").write_bytes(later_export("EQ", "TP", "SSH"))
     with founded(program, tmp_path, {"west": first}, by_area=True) as centers:
-        assert flow_after(centers, 1, later_export("SSH")) == pytest.approx(0, abs=1e-3)
+        assert "export the SV with it" in centers["west"][1].take("1.zip", later_export("SSH"))
         assert any("the file holds no solution" in line for line in centers["west"][1].said)
 
 
@@ -219,7 +218,8 @@ def test_a_tie_between_members_needs_no_voltages_and_a_new_one_is_named(program,
     with founded(program, tmp_path, {"west": first, "east": first}, by_area=True) as centers:
         assert flow_after(centers, 1, later_export("SSH")) == pytest.approx(184, abs=2)
         assert not any("does not pair" in line for _, watcher in centers.values() for line in watcher.said)
-        flow_after(centers, 2, later_export(lag=1, lines=("Out", "Second")))
+        case = with_outsider(valley(2, nodes=False)).line("Out", "Glen", "Dyke").line("Second", "Glen", "Dyke")
+        flow_after(centers, 2, packed(with_sv(program, tmp_path, case).files()))
         for _, watcher in centers.values():
             assert any("the charter does not pair them (1): Second" in line for line in watcher.said)
 

@@ -11,7 +11,7 @@ from studying import HEADER, ask, done, outcome
 
 def chain(*units):
     """The outsider at bus 3 sends 87.16 MW of the 100 that bus 1 draws."""
-    kinds = ["ide=2", "ide=2", "ide=3 va=5"]
+    kinds = ["ide=2 va=-2.4977", "ide=2", "ide=3 va=5"]
     return raw(
         network(
             bus=[f"ibus={bus} baskv=230 area={bus} {rest}" for bus, rest in enumerate(kinds, 1)],
@@ -72,7 +72,8 @@ def promise_publication(program, folder, far_deg, island_runs, far_area=2):
     content = raw(
         network(
             bus=[
-                *(f"ibus={bus} baskv=230 area={bus} ide=2" for bus in (1, 2)),
+                f"ibus=1 baskv=230 area=1 ide=2 va=-{far_deg}",
+                "ibus=2 baskv=230 area=2 ide=2",
                 f"ibus=3 baskv=230 area=3 ide=3 va={far_deg}",
                 "ibus=4 baskv=20 area=2 ide=2",
                 f"ibus=5 baskv=20 area={far_area}",
@@ -105,7 +106,8 @@ def two_islands(island_kind=2, far_area=1):
     return raw(
         network(
             bus=[
-                *(f"ibus={bus} baskv=230 area={bus} ide=2" for bus in (1, 2)),
+                "ibus=1 baskv=230 area=1 ide=2 va=-2.4977",
+                "ibus=2 baskv=230 area=2 ide=2",
                 "ibus=3 baskv=230 area=3 ide=3 va=5",
                 f"ibus=4 baskv=20 area=2 ide={island_kind}",
                 f"ibus=5 baskv=20 area={far_area} ide=2",

@@ -30,7 +30,9 @@ def test_a_permanent_limit_holds_beside_one_without_a_duration(read):
 
 def test_an_outage_rating_holds_though_it_is_the_lower(program, tmp_path):
     base, _ = after_outages(program, tmp_path, ["OPEN LINE FROM BUS 1 TO BUS 3 CKT 1"], "--outage-rating", 2)
-    assert [(each["name"], each["limit"]) for each in base["violations"]] == [("L-1-3-2", 80)]
+    assert [(each["name"], each["limit"]) for each in base["violations"]] == [
+        ("L-1-3-2", pytest.approx(80e3 / 230 / sqrt(3)))
+    ] * 2
 
 
 def test_a_winding_that_is_rated_only_abroad_is_judged_at_home(read):
@@ -42,3 +44,12 @@ def test_a_winding_that_is_rated_only_abroad_is_judged_at_home(read):
 
 def test_a_temporary_limit_without_a_duration_leaves_the_permanent_one(read):
     assert read(IIDM.encode()).limits("North") == {("from", "A", inf): 350}
+
+
+@pytest.mark.parametrize(("vs", "is_overloaded"), [(0.94, True), (1.07, False)])
+def test_a_lower_outage_rating_is_a_current_and_spares_the_base_case(program, tmp_path, vs, is_overloaded):
+    case = changed(changed(FEEDERS, "generator", f"vs={vs}"), "load", f"pl={87 if is_overloaded else 93} ql=0", 0)
+    case = changed(case, "acline", "xpu=0.02 rate1=100 rate2=90", 0)
+    case["acline"].append(raw_records.record("ibus=1 jbus=2 ckt='2' xpu=0.02 rate1=100 rate2=10"))
+    area = assessed_with(program, tmp_path, case, "OPEN LINE FROM BUS 1 TO BUS 2 CKT 2", "--outage-rating", 2)
+    assert [(row["name"], row["allowed_s"]) for row in area["violations"]] == [("L-1-2-1", 0)] * is_overloaded

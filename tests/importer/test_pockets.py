@@ -8,6 +8,7 @@ import pytest
 from assessing import studied_with, study_of
 from founding import OwnCenter, founded, submitted
 from raw_records import network, raw
+from solving import solved
 from studying import HEADER
 
 
@@ -67,12 +68,12 @@ def test_a_grid_that_its_reference_unit_balances_is_no_pocket(program, tmp_path)
 @contextmanager
 def west(program, folder, first):
     """Gives its results for an export."""
-    (file := folder / "first.raw").write_bytes(first)
+    (file := folder / "first.raw").write_bytes(raw(first))
     with founded(program, folder, {"west": file}, by_area=True) as centers:
         replica, watcher = centers["west"]
 
         def results(snapshot, export):
-            assert submitted(watcher.take(f"{snapshot}.raw", export))[0] == snapshot
+            assert submitted(watcher.take(f"{snapshot}.raw", raw(export)))[0] == snapshot
             assert (outcome := replica.outcome(snapshot))["state"] == "published", outcome
             return replica.get(f"/v1/solutions/{snapshot}/area")
 
@@ -80,21 +81,19 @@ def west(program, folder, first):
 
 
 def test_either_tie_of_a_solar_farm_takes_over_from_the_other(program, tmp_path):
-    export = raw(
-        network(
-            bus=[
-                "ibus=1 baskv=230 ide=3 area=1",
-                "ibus=2 baskv=230 ide=2 area=2 va=-0.2865",
-                "ibus=3 baskv=230 ide=2 area=1 vm=0.99998 va=0.0573",
-            ],
-            load=["ibus=1 pl=50", "ibus=2 pl=220"],
-            generator=[
-                "ibus=1 pg=100 pt=300 pb=0",
-                "ibus=2 pg=50 pt=300 pb=0",
-                "ibus=3 pg=120 pt=120 pb=120 qt=0 qb=0",
-            ],
-            acline=["ibus=1 jbus=2 xpu=0.01", *(f"ibus=2 jbus=3 ckt={circuit} xpu=0.01 rate1=80" for circuit in "12")],
-        )
+    export = network(
+        bus=[
+            "ibus=1 baskv=230 ide=3 area=1",
+            "ibus=2 baskv=230 ide=2 area=2 va=-0.2865",
+            "ibus=3 baskv=230 ide=2 area=1 vm=0.99998 va=0.0573",
+        ],
+        load=["ibus=1 pl=50", "ibus=2 pl=220"],
+        generator=[
+            "ibus=1 pg=100 pt=300 pb=0",
+            "ibus=2 pg=50 pt=300 pb=0",
+            "ibus=3 pg=120 pt=120 pb=120 qt=0 qb=0",
+        ],
+        acline=["ibus=1 jbus=2 xpu=0.01", *(f"ibus=2 jbus=3 ckt={circuit} xpu=0.01 rate1=80" for circuit in "12")],
     )
     with west(program, tmp_path, export) as results:
         area = results(1, export)
@@ -123,14 +122,14 @@ def pocket(source_pu=1.03, load_mw=50, solar_mw=0, ties=1, more_lines=()):
             f"ibus=3 baskv=230 area=1 {stated[0]}",
             f"ibus=4 baskv=230 ide=2 area=1 {stated[1]}",
         ],
-        load=["ibus=2 pl=150", f"ibus=4 pl={load_mw} ql=10"],
+        load=[f"ibus=2 pl={200 - load_mw + solar_mw}", f"ibus=4 pl={load_mw} ql=10"],
         generator=[
             *(f"ibus={bus} pg=100 pt=300 pb=0 vs={source_pu}" for bus in (1, 2)),
             f"ibus=4 pg={solar_mw} pt={solar_mw} pb={solar_mw} qt=0 qb=0 stat={int(solar_mw > 0)}",
         ],
         acline=[f"{line} xpu={X_PU}" for line in lines],
     )
-    return raw(records), abs(beyond)
+    return records, abs(beyond)
 
 
 def far_pu(area):
@@ -173,7 +172,7 @@ def test_a_pocket_may_export_its_solar_power(program, tmp_path):
 
 def test_a_pocket_comes_and_goes_with_the_switching(program, tmp_path):
     def export(status):
-        return pocket(more_lines=[f"ibus=1 jbus=3 stat={status}"])[0]
+        return solved(program, tmp_path, pocket(more_lines=[f"ibus=1 jbus=3 stat={status}"])[0])
 
     with west(program, tmp_path, export(1)) as results:
         for snapshot, status in enumerate([1, 0, 1], 1):
@@ -185,17 +184,15 @@ def test_a_pocket_comes_and_goes_with_the_switching(program, tmp_path):
 def test_an_outsider_without_units_feeds_nothing(program, tmp_path):
     def export(status):
         angles = [0, -0.573, -0.859] if status else [0, 0, 0]
-        return raw(
-            network(
-                bus=[
-                    f"ibus={bus} baskv=230 {kind} va={angle}"
-                    for bus, kind, angle in zip((1, 2, 3), ("ide=3 area=1", "area=1", "area=2"), angles, strict=True)
-                ]
-                + ["ibus=4 baskv=230 area=1 va=-0.573"],
-                load=["ibus=2 pl=50", "ibus=3 pl=50", "ibus=4 pl=100"],
-                generator=["ibus=1 pg=200 pt=300 pb=0"],
-                acline=[f"ibus=1 jbus=2 xpu=0.01 stat={status}", "ibus=2 jbus=3 xpu=0.01", "ibus=1 jbus=4 xpu=0.01"],
-            )
+        return network(
+            bus=[
+                f"ibus={bus} baskv=230 {kind} va={angle}"
+                for bus, kind, angle in zip((1, 2, 3), ("ide=3 area=1", "area=1", "area=2"), angles, strict=True)
+            ]
+            + ["ibus=4 baskv=230 area=1 va=-0.573"],
+            load=["ibus=2 pl=50", "ibus=3 pl=50", "ibus=4 pl=100"],
+            generator=["ibus=1 pg=200 pt=300 pb=0"],
+            acline=[f"ibus=1 jbus=2 xpu=0.01 stat={status}", "ibus=2 jbus=3 xpu=0.01", "ibus=1 jbus=4 xpu=0.01"],
         )
 
     with west(program, tmp_path, export(1)) as results:

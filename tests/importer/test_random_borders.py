@@ -117,3 +117,9 @@ def test_iidm(program, tmp_path, seed):
 @pytest.mark.parametrize("seed", range(2))
 def test_pandapower(program, tmp_path, seed):
     assert_like_whole(program, tmp_path, *pandapower_states(program, tmp_path, seed, 1) * 3, by_area=True)
+
+
+def test_the_owner_of_a_tap_changer_gives_a_transformer_its_order(program, tmp_path):
+    """The west has the name that sorts first, and a stale ratio."""
+    east = two_areas([], ["ibus=3 jbus=2 x1_2=0.1 windv1=1.05 cod1=1 cont1=3 rma1=1.1 rmi1=0.9 ntp1=33"])
+    assert_like_whole(program, tmp_path, east, two_areas([], ["ibus=2 jbus=3 x1_2=0.1"]), east, by_area=True)

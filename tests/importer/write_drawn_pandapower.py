@@ -22,4 +22,5 @@ for file in sys.argv[2:]:
     net.line["in_service"] = [row < 2 or dice.random() < 0.7 for row in net.line.index]
     net.trafo["in_service"] = [row < 1 or dice.random() < 0.7 for row in net.trafo.index]
     net.trafo["tap_pos"] = [float(dice.randint(-3, 3)) for _ in net.trafo.index]
+    pandapower.runpp(net, numba=False)
     pandapower.to_json(net, file)

@@ -1,11 +1,13 @@
 """Boundary points. Each format loads them as ordinary nodes, and they are cut here, before the branches are finished.
 
-Where both sides are in the file, two halves become one line. Where one is, the point ends a center's tie, or has
-what lies beyond it as a load. Whatever else stands at a point stays as it is, at a hidden node.
+Where both sides are in the file, two halves become one line. Where one is, the point ends a tie. In a whole network
+that can carry itself, it has what lies beyond it as a load instead. Whatever else stands at a point stays as it is, at
+a hidden node.
 """
 
 from __future__ import annotations
 
+import hashlib
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -14,9 +16,11 @@ from typing import Any
 import numpy as np
 
 from tieline.importer.circuits import add_branches
+from tieline.importer.graph import parts_within
 from tieline.importer.injections import add_loads, add_units
 from tieline.importer.model import NONE, Model
 from tieline.importer.options import Options
+from tieline.importer.outsiders import lack_supply
 from tieline.importer.refusal import listed
 
 
@@ -64,23 +68,45 @@ class _Borders:
         self._spent_branches: list[int] = []
 
     def cut(self, options: Options) -> None:
-        model, unheld = self._model, []
+        model, unheld, is_needed = self._model, [], self._are_needed()
         uses = Counter(name for point in self._points for name in set(point.names))
         for point in self._points:
             lines = self._lines.get(point.bus, [])
             lines = self._live(lines) if len(lines) > 1 + point.is_paired else lines
             is_bare = point.is_paired and len(lines) == 2 and not point.drawn and not point.holder
+            is_open = not point.is_paired and not point.is_dc
             if is_bare and self._join(lines, point.line):
                 self._spent_buses.append(point.bus)
-            elif options.own and point.names[0] and not point.is_paired and not point.is_dc:
+            elif is_open and (is_needed[point.bus] or (options.own and point.names[0])):
                 names = [point.names[0], *(name for name in point.names[1:] if uses[name] == 1)]
+                if not names[0] or (not options.own and uses[names[0]] > 1):
+                    names = [self._made_up_name(point.bus)]
                 self._add_tie(point, tie_names(names, options), lines)
-                unheld += names[:1] * bool(point.holder)
+                unheld += names[:1] * bool(point.holder and not is_needed[point.bus])
             else:
                 self._add_beyond(point, self._lines.get(point.bus, []))
         model.remarks += listed("voltage regulation at the boundary points of ties, left out", unheld)
         model.keep("branch", ~model["branch"].index.isin(self._spent_branches))
         model.keep("bus", ~model["bus"].index.isin(set(self._spent_buses) - set(model["branch"].to_bus)))
+
+    def _are_needed(self) -> Any:
+        """By bus, whether its part cannot do without the networks beyond its points. Only a tie can stand for those."""
+        model, rows = self._model, self._model["branch"]
+        closed = Model(model.tables | {"branch": rows.assign(status=rows.from_closed & rows.to_closed)})
+        part = parts_within(closed, np.ones(model.count("bus"), bool))
+        points = [point for point in self._points if not point.is_paired and not point.is_dc]
+        is_pocket, is_fed = lack_supply(
+            model, part, [point.bus for point in points], [-point.drawn.real for point in points]
+        )
+        has_users = np.isin(part, part[[*model["load"].bus, *model["gen"].bus]])
+        return (is_pocket & has_users) | is_fed
+
+    def _made_up_name(self, bus: int) -> str:
+        """It goes on the card, so it tells nothing, and is no neighbour's."""
+        rows, buses = self._model["branch"], self._model["bus"]
+        ends = rows[(rows.from_bus == bus) | (rows.to_bus == bus)]
+        own = sorted({*buses.name[ends.from_bus], *buses.name[ends.to_bus], buses.name[bus]})
+        return f"unnamed {hashlib.sha256(repr(own).encode()).hexdigest()[:12]}"
 
     def _live(self, lines: list[int]) -> list[int]:
         """Without spare lines: those that are open at both ends, where their owner has one that is not."""
@@ -168,7 +194,9 @@ class _Borders:
             self._spent_buses.append(point.bus)
         else:
             bus, closed = point.bus, self._is_reached(point.bus, through=False)
-            [tie] = add_branches(model, [f"{point.names[0]} tie"], "", (bus, bus), (closed, closed), 0j)
+            [tie] = add_branches(
+                model, [f"{point.names[0] or names['boundary']} tie"], "", (bus, bus), (closed, closed), 0j
+            )
         self._set(
             tie,
             to_bus=NONE,
@@ -176,6 +204,7 @@ class _Borders:
             base_kv=model["bus"].base_kv[bus],
             p_mw=point.drawn.real,
             q_mvar=point.drawn.imag,
+            vm_pu=point.holder["vg_pu"] if point.holder else 0.0,
         )
 
     def _join_watchers(self, bus: int) -> None:

@@ -137,12 +137,18 @@ def _sections_of_lines(case: Case | None) -> dict[tuple[int, int, str], list[str
     return lines
 
 
+class _Abroad(LookupError):
+    """The file has it, beyond the center's area."""
+
+
 class _Equipment:
     """Finds what statements name."""
 
     def __init__(self, model: Model, case: Case | None) -> None:
         self._model, self._nodes, self._sections = model, case.nodes if case else {}, _sections_of_lines(case)
         self.idle: list[str] = []
+        self._abroad = set(map(_key, model.abroad))
+        self.far_sections: list[str] = []
         self._known: dict[str, list[Row]] = {}
         by_name = (rows_of(model, table, model[table].name) for table in ("bus", "branch", *AT_BUS))
         for rows in (*single_outages(model).values(), *by_name):
@@ -157,7 +163,7 @@ class _Equipment:
 
     def _all_at(self, table: str, prefix: str) -> pd.DataFrame:
         if prefix not in self._at_bus:
-            raise LookupError(prefix)
+            raise (_Abroad if any(name.startswith(_key(prefix)) for name in self._abroad) else LookupError)(prefix)
         return self._model[table].iloc[self._at_bus[prefix]]
 
     def effect(self, action: Any, switched: dict[str, bool]) -> tuple[list[Row], list[Action]]:
@@ -199,13 +205,16 @@ class _Equipment:
         if action["kind"] not in ("open_branch", "close_branch"):
             return []
         sections = self._sections.get((int(action["from"]), int(action["to"]), _key(action["circuit"])), [])
-        return [row for name in sections for row in self._first_of([name])]
+        if own := [name for name in sections if _key(name) not in self._abroad]:  # Those stop the flow.
+            self.far_sections += [name for name in sections if name not in own]
+        return [row for name in own or sections for row in self._first_of([name])]
 
     def _first_of(self, names: list[str]) -> list[Row]:
         for name in names:
             if _key(name) in self._known:
                 return self._known[_key(name)]
-        raise LookupError(names[0])
+        abroad = [name for name in names if _key(name) in self._abroad]
+        raise _Abroad(abroad[0]) if abroad else LookupError(names[0])
 
 
 def _other_readings(cases: list[Any], equipment: _Equipment) -> Iterator[Any]:
@@ -229,11 +238,14 @@ def con_list(path: Path, model: Model, raw_case: Case | None, by_name: bool) -> 
         refuse("outages that take nothing out", (case["name"] for case in cases if not case.get("actions")))
         outages, unknown, unmodelled = [], [], []
         schemes: dict[str, list[Action]] = {}
+        abroad: dict[str, str] = {}
         for case in cases:
             switched: dict[str, bool] = {}
             for action in (each for statement in case["actions"] for each in understood(statement)):
                 try:
                     rows, actions = equipment.effect(action, switched)
+                except _Abroad as name:
+                    abroad[case["name"]] = f"{case['name']} ({name})"
                 except LookupError as name:
                     unknown.append(f"{case['name']} ({name})")
                 except BadInput as cause:
@@ -246,6 +258,12 @@ def con_list(path: Path, model: Model, raw_case: Case | None, by_name: bool) -> 
                         schemes.setdefault(case["name"] + SCHEME, []).extend(actions)
                         outages.append((case["name"], "scheme", case["name"] + SCHEME, case["name"] + SCHEME))
         refuse("outages of equipment that the network lacks", unknown)
+        at_home = {outage for outage, *_ in outages}
+        refuse("outages that also work another area's equipment", (abroad[name] for name in abroad if name in at_home))
+        if abroad and not at_home:
+            refuse("it has only outages of other areas' equipment", abroad)
+        remarks += listed("outages of other areas' equipment, left to their owners", abroad)
+        remarks += listed("sections of lines in other areas, whose charging stays on", equipment.far_sections)
         refuse("outages with a statement that Tieline cannot carry out", unmodelled)
     except (BadInput, powerio.PowerIOError) as error:
         raise BadInput(f"{path}: {error}") from error

@@ -37,7 +37,7 @@ def for_powerio(line: str) -> str:
 
 
 def _can_move(move: re.Match[str]) -> bool:
-    """Only a load can receive what another has shed, and none can give more than it has."""
+    """Only a load can shed a fraction, and none can give more than it has."""
     return move["unit"] == "MW" or (move["what"] == "LOAD" and 0 <= float(move["amount"]) <= 100)
 
 
@@ -77,10 +77,10 @@ def power_changes(table: str, names: list[str], removed: set[str], change: Any) 
     if (is_fraction and not is_move) or (change["op"], amount) == ("set", 0):
         return _scaled(table, names, amount / 100 + (change["op"] != "set"))
     field, left = _FIELDS[table][0], [name for name in names if name not in removed]
-    if (table, change["op"]) == ("load", "receive"):
+    if change["op"] == "receive":
         if not left:
-            raise BadInput(f"it moves load to a bus after removing {', '.join(names)}, which leaves none to take it")
-        last = Action(table, left[-1], field, 1, "receive")
+            raise BadInput(f"it moves power to a bus after removing {', '.join(names)}, which leaves none to take it")
+        last = Action(table, left[-1], field, 1, "receive", past_limits=table == "gen")
     elif not left:
         last = Action(table, names[-1], field, 0, "shed")
     elif is_fraction:

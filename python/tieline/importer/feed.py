@@ -115,12 +115,12 @@ class Feed:
 
     def _save(self, reading: Reading, export: Export) -> str | None:
         """None if an earlier run has saved it, against a model of the same equipment with other readings."""
-        model, has_none = reading.model, reading.reader.has_lost_voltages
+        model = reading.model
         what = (
-            "ties to non-members, whose flows need voltages; export a solved state. "
+            "ties to non-members, whose flows need voltages that balance; export a solved state. "
             "For CGMES, export the SV with it, and the TP if that is new"
         )
-        for line in listed(what, [tie for tie in model.fixed_ties if has_none or tie in model.half_solved_ties]):
+        for line in listed(what, [tie for tie in model.fixed_ties if tie in model.unsolved_ties]):
             raise _NoVoltages(f"{export.path}: {line}")
         case, state = self._fit(reading)
         number = number_in_name(export.path.name)

@@ -12,11 +12,12 @@ from pandapower.build_branch import ALPHA_TDPF
 from pandapower.converter.pypower import to_ppc
 from pandapower.pypower import idx_brch
 
+from tieline.importer.circuits import add_impedances
 from tieline.importer.controls import Converted
 from tieline.importer.gauges import rate_switches
 from tieline.importer.graph import spread
 from tieline.importer.injections import UNSTATED_PMAX_MW, add_loads, add_units, choose_reference
-from tieline.importer.limits import AFTER_AN_OUTAGE_S
+from tieline.importer.limits import outage_duration
 from tieline.importer.model import BASE_MVA, NONE, OPTIONAL_COLUMNS, Model
 from tieline.importer.refusal import BadInput, listed, refuse
 
@@ -29,10 +30,10 @@ BRANCH_ENDS = {
 """The kind of switch that may stand at an end, and the ends."""
 LOADINGS_AFTER_AN_OUTAGE = "max_loading_percent_nminus1", "max_loading_nminus1_percent"
 """pandapower's contingency analysis reads the first, and its check of the results the second."""
-READ_OPTIONS = "consider_line_temperature voltage_depend_loads trafo_model"
+READ_OPTIONS = "consider_line_temperature switch_rx_ratio voltage_depend_loads trafo_model"
 HARMLESS_OPTIONS = """
     algorithm check_connectivity copy_constraints_to_ppc init init_results init_va_degree init_vm_pu lightsim2grid
-    max_iteration numba only_v_results permc_spec recycle switch_rx_ratio tolerance_mva use_umfpack v_debug
+    max_iteration numba only_v_results permc_spec recycle tolerance_mva use_umfpack v_debug
 """
 ASSUMED_OPTIONS = {
     **dict.fromkeys(("ac", "calculate_voltage_angles", "enforce_q_lims"), True),
@@ -84,7 +85,6 @@ class _Conversion:
     def __init__(self, net: Any, area: int | None) -> None:
         self._net, self._model = net, Model(own_area=area)
         self._options = net.get("user_pf_options") or {}
-        self._lower_after_an_outage: list[str] = []
 
     def run(self) -> Converted:
         net, model = self._net, self._model
@@ -102,8 +102,7 @@ class _Conversion:
         self._add_units()
         self._add_dc_lines()
         self._add_branches()
-        what = "branches whose lower loading for after an outage holds in the base case too"
-        model.remarks += listed(what, self._lower_after_an_outage)
+        self._add_impedances_of_switches()
         model.detailed = np.zeros(model.count("bus"), bool)
         slack = [*net.ext_grid.bus[net.ext_grid.in_service], *net.gen.bus[net.gen.slack & net.gen.in_service]]
         choose_reference(model, self._rows(slack))
@@ -117,6 +116,7 @@ class _Conversion:
     def _refuse(self, what: str, kind: str, rows: pd.DataFrame) -> None:
         ends = [self._rows(rows[end]) for end in ("bus", "from_bus", "to_bus") if end in rows]
         refuse(what, _names(kind, rows[self._model.is_own(*ends)] if ends else rows))
+        self._model.unmodelled_buses |= {name for end in ends for name in self._model["bus"].name[end]}
 
     def _place(self, kind: str) -> tuple[Any, Any, Any]:
         table = self._net[kind]
@@ -158,8 +158,12 @@ class _Conversion:
         grids = self._net.ext_grid[self._net.ext_grid.in_service]
         self._model["bus"].loc[self._rows(grids.bus), "va_deg"] = grids.va_degree.to_numpy(float)
         couplers = self._net.switch[self._net.switch.et == "b"]
-        self._refuse("switches with an impedance", "switch", couplers[_column(couplers, "z_ohm", 0) > 0])
-        self._add_switches(couplers, self._rows(couplers.element))
+        far, has_impedance = self._rows(couplers.element), _column(couplers, "z_ohm", 0) > 0
+        resisting = couplers[has_impedance]
+        far[has_impedance] = self._add_beside(
+            self._rows(resisting.bus), _names("behind switch", resisting), hidden=True
+        )
+        self._add_switches(couplers, far)
 
     def _add_switches(self, switches: pd.DataFrame, far_buses: Any, near_buses: Any = None) -> None:
         rows = self._model.add(
@@ -172,6 +176,18 @@ class _Conversion:
             kind=np.where(switches.type == "CB", "breaker", "disconnector"),
         )
         rate_switches(self._model, rows, 1000 * _column(switches, "in_ka", 0))
+
+    def _add_impedances_of_switches(self) -> None:
+        switches, buses = self._net.switch, self._model["bus"]
+        switches = switches[(switches.et == "b") & (_column(switches, "z_ohm", 0) > 0)]
+        if len(switches):
+            near = pd.Index(buses.name).get_indexer(_names("behind switch", switches))
+            angle = np.arctan2(1, self._options.get("switch_rx_ratio", 2))
+            impedance = (switches.z_ohm * BASE_MVA * np.exp(1j * angle)).to_numpy() / buses.base_kv.to_numpy()[
+                near
+            ] ** 2
+            names = _names("switch", switches) + " impedance"
+            add_impedances(self._model, names, near, self._rows(switches.element), impedance, tap=1.0, status=True)
 
     def _add_beside(self, buses: Any, names: Any, hidden: bool, **changes: Any) -> Any:
         rows = self._model["bus"].iloc[buses].assign(name=names, label="", vmin_pu=0.0, vmax_pu=0.0, hidden=hidden)
@@ -190,14 +206,25 @@ class _Conversion:
             model, *self._place("load"), load.p_mw * load.scaling, load.q_mvar * load.scaling, load.in_service, **shares
         )
         shunt = net.shunt
-        self._refuse("shunts with a table of steps", "shunt", shunt[_column(shunt, "step_dependency_table", 0) > 0])
         bus_kv = net.bus.vn_kv[shunt.bus].to_numpy()
-        steps = shunt.step * (bus_kv / _column(shunt, "vn_kv", bus_kv)) ** 2
-        self._add_shunts("shunt", shunt.p_mw * steps, shunt.q_mvar * steps)
+        powers = self._shunt_powers().mul((bus_kv / _column(shunt, "vn_kv", bus_kv)) ** 2, axis=0)
+        self._add_shunts("shunt", powers.p_mw, powers.q_mvar)
         for kind in ("ward", "xward"):
             ward = net[kind]
             add_loads(model, *self._place(kind), ward.ps_mw, ward.qs_mvar, ward.in_service)
             self._add_shunts(kind, ward.pz_mw, ward.qz_mvar)
+
+    def _shunt_powers(self) -> pd.DataFrame:
+        """At their present steps and rated voltages."""
+        shunts, parts = self._net.shunt, ["p_mw", "q_mvar"]
+        powers = shunts[parts].mul(shunts.step, axis=0)
+        if len(tabled := shunts[_column(shunts, "step_dependency_table", 0) > 0]):
+            steps = self._net.shunt_characteristic_table.set_index(["id_characteristic", "step"])
+            found = steps[parts].reindex(pd.MultiIndex.from_frame(tabled[["id_characteristic_table", "step"]]))
+            is_lacking = found.q_mvar.isna().to_numpy() & (tabled.step != 0)
+            self._refuse("shunts whose table lacks their step", "shunt", tabled[is_lacking])
+            powers.loc[tabled.index] = found.fillna(0).to_numpy()
+        return powers
 
     def _add_shunts(self, kind: str, p_mw: Any, q_mvar: Any) -> None:
         names, labels, bus = self._place(kind)
@@ -211,9 +238,7 @@ class _Conversion:
             scale = sign * table.scaling
             mvar = self._static_mvar() if kind == "sgen" else table.q_mvar
             add_units(model, *self._place(kind), table.in_service, table.p_mw * scale, qg_mvar=mvar * scale)
-        curved = net.gen[_column(net.gen, "reactive_capability_curve", 0) > 0]
-        self._refuse("units with a capability curve", "gen", curved)
-        self._add_regulating("gen", net.gen.p_mw * net.gen.scaling, 0)
+        self._add_curves(self._add_regulating("gen", net.gen.p_mw * net.gen.scaling, 0))
         # An external grid has no schedule. Without a result it starts with its share of the imbalance.
         loads, units = model["load"], model["gen"]
         lack = loads.p_mw[loads.status].sum() - units.pg_mw[units.status].sum()
@@ -225,6 +250,24 @@ class _Conversion:
             what = "external grids that hold no angle but that of their island's first, and keep their stored power"
             model.remarks += listed(what, _names("ext_grid", net.ext_grid))
 
+    def _add_curves(self, rows: Any) -> None:
+        """pandapower reads a curve at the output before its scaling."""
+        net = self._net
+        units = net.gen.assign(gen=rows)[(_column(net.gen, "reactive_capability_curve", 0) > 0) & ~net.gen.slack]
+        if units.empty:
+            return
+        curves = units.id_q_capability_characteristic
+        if len(net.get("q_capability_characteristic", ())):
+            curves = curves.map(net.q_capability_characteristic.id_q_capability_curve)
+        table = net.get("q_capability_curve_table", pd.DataFrame(columns=["id_q_capability_curve"]))
+        self._refuse("units whose capability curve is missing", "gen", units[~curves.isin(table.id_q_capability_curve)])
+        points = units[["gen", "scaling"]].assign(id_q_capability_curve=curves).merge(table)
+        points = points.assign(p_mw=points.p_mw * points.scaling).drop_duplicates(["gen", "p_mw"])
+        self._model.add(
+            "curve", gen=points.gen, p_mw=points.p_mw, qmin_mvar=points.q_min_mvar, qmax_mvar=points.q_max_mvar
+        )
+        self._model["gen"].loc[points.gen.unique(), ["qmin_mvar", "qmax_mvar"]] = np.nan
+
     def _static_mvar(self) -> Any:
         """pandapower holds a static generator to its limits only if it is asked to."""
         units, is_held = self._net.sgen, self._options.get("enforce_q_lims")
@@ -233,11 +276,11 @@ class _Conversion:
         self._model.remarks += listed("units that keep their reactive output despite limits", _names("sgen", loose))
         return within if is_held else units.q_mvar
 
-    def _add_regulating(self, kind: str, pg_mw: Any, least_mw: float) -> None:
+    def _add_regulating(self, kind: str, pg_mw: Any, least_mw: float) -> Any:
         """pandapower's power flow never holds a slack to its reactive limits."""
         table = self._net[kind]
         is_slack = _column(table, "slack", kind == "ext_grid") > 0
-        add_units(
+        return add_units(
             self._model,
             *self._place(kind),
             table.in_service,
@@ -253,22 +296,23 @@ class _Conversion:
     def _add_dc_lines(self) -> None:
         lines = self._net.dcline
 
-        def pairs(one: Any, other: Any) -> Any:
-            return np.column_stack([one, other]).ravel()
+        def by_end(column: str, default: float) -> Any:
+            """The sending end comes first."""
+            ends = np.column_stack([_column(lines, column.format(end), default) for end in ("from", "to")])
+            return np.where((lines.p_mw < 0).to_numpy()[:, None], ends[:, ::-1], ends).ravel()
 
-        self._refuse("DC lines with a negative flow; exchange their ends", "dcline", lines[lines.p_mw < 0])
-        lost = lines.loss_percent / 100
+        sent, lost = lines.p_mw.abs(), lines.loss_percent / 100
         self._model.add(
             "dc_terminal",
             name=_names("dcline", lines).repeat(2),
             label=_labels(lines).repeat(2),
-            bus=self._rows(pairs(lines.from_bus, lines.to_bus)),
+            bus=self._rows(by_end("{}_bus", np.nan).astype(int)),
             from_end=np.tile([True, False], len(lines)),
-            p_mw=pairs(0.0 - lines.p_mw, lines.p_mw * (1 - lost) - lines.loss_mw),
+            p_mw=np.column_stack([0.0 - sent, sent * (1 - lost) - lines.loss_mw]).ravel(),
             status=lines.in_service.repeat(2),
-            vm_pu=pairs(lines.vm_from_pu, lines.vm_to_pu),
-            qmin_mvar=pairs(*(_column(lines, f"min_q_{end}_mvar", -np.inf) for end in ("from", "to"))),
-            qmax_mvar=pairs(*(_column(lines, f"max_q_{end}_mvar", np.inf) for end in ("from", "to"))),
+            vm_pu=by_end("vm_{}_pu", np.nan),
+            qmin_mvar=by_end("min_q_{}_mvar", -np.inf),
+            qmax_mvar=by_end("max_q_{}_mvar", np.inf),
             loss0_mw=lines.loss_mw.repeat(2),
             loss1=lost.repeat(2),
         )
@@ -285,6 +329,11 @@ class _Conversion:
         if self._options.get("consider_line_temperature"):
             alpha = _column(net.line, "alpha", 0 if "alpha" in net.line else ALPHA_TDPF)
             net.line["r_ohm_per_km"] *= 1 + alpha * (_column(net.line, "temperature_degree_celsius", 20) - 20)
+        # At a star point, pandapower loses a tap that states no angle, and an ideal shifter, which may stand anywhere.
+        triples = net.trafo3w
+        is_ideal = triples.get("tap_changer_type", pd.Series("", triples.index)).isin(["Ideal"])
+        triples["tap_at_star_point"] = (_column(triples, "tap_at_star_point", 0) > 0) & ~is_ideal
+        triples["tap_step_degree"] = _column(triples, "tap_step_degree", np.where(triples.tap_at_star_point, 0, np.nan))
         circuit = self._options.get("trafo_model", "t")
         case = to_ppc(net, trafo_model=circuit, init="flat", check_connectivity=False, mode="pf")
         columns = {"r_pu": idx_brch.BR_R, "x_pu": idx_brch.BR_X, "b_pu": idx_brch.BR_B, "tap": idx_brch.TAP}
@@ -320,6 +369,8 @@ class _Conversion:
         table, names = self._net[kind], _names(kind, self._net[kind]) + suffix
         unequal = (parameters.r_asym_pu != 0) | (parameters.x_asym_pu != 0)
         refuse("impedances that differ by direction", names[unequal & self._model.is_own(*ends)])
+        is_senseless = ~np.isfinite(parameters.to_numpy(float)).all(axis=1)
+        refuse("branches with a missing or senseless parameter", names[is_senseless & self._model.is_own(*ends)])
         return self._model.add(
             "branch",
             name=names,
@@ -332,20 +383,17 @@ class _Conversion:
         )
 
     def _add_limits(self, kind: str, branches: Any, end: str, kiloamperes: Any) -> None:
-        """The base case's limit is never above the one for after an outage."""
         table = self._net[kind]
         lasting = _column(table, "max_loading_percent", 100)
         after = np.fmin(*(_column(table, name, np.nan) for name in LOADINGS_AFTER_AN_OUTAGE))
-        is_lower = (after > 0) & (after < lasting)
-        self._lower_after_an_outage += list(_names(kind, table)[is_lower])
         for percent, duration_s in (
-            (np.where(is_lower, after, lasting), np.inf),
-            (np.where((after > lasting) & (lasting > 0), after, np.nan), AFTER_AN_OUTAGE_S),
+            (lasting, np.full(len(table), np.inf)),
+            (np.where(after != lasting, after, np.nan), outage_duration(after, lasting)),
         ):
             value = 10 * np.asarray(kiloamperes, float) * percent
             rated = np.isfinite(value) & (value > 0)
             self._model.add(
-                "limit", branch=branches[rated], end=end, unit="A", value=value[rated], duration_s=duration_s
+                "limit", branch=branches[rated], end=end, unit="A", value=value[rated], duration_s=duration_s[rated]
             )
 
     def _add_branches(self) -> None:
@@ -372,6 +420,6 @@ class _Conversion:
         names, labels, near = self._place("xward")
         source = self._add_beside(near, names + " source", hidden=True)
         self._add("xward", parameters["xward"], [near, source])
-        add_units(
-            self._model, names + " source", labels, source, net.xward.in_service, regulates=True, vg_pu=net.xward.vm_pu
-        )
+        # It has no prime mover, and so, like a converter, keeps no island alive.
+        holds = {"regulates": True, "vg_pu": net.xward.vm_pu, "converter": True}
+        add_units(self._model, names + " source", labels, source, net.xward.in_service, **holds)

@@ -24,6 +24,14 @@ def joined_by(model: Model, switches: Any) -> Any:
     return components(model.count("bus"), chosen.from_bus, chosen.to_bus)
 
 
+def parts_within(model: Model, within: Any, is_live: bool = True) -> Any:
+    """By bus, its part of the network among the buses `within`. With `is_live`, only what is closed joins."""
+    is_open = np.append(within & (model["bus"].status.to_numpy(bool) | (not is_live)), False)
+    links = np.vstack([model[table][["from_bus", "to_bus", "status"]].to_numpy(int) for table in ("branch", "switch")])
+    conducts = is_open[links[:, :2]].all(axis=1) & ((links[:, 2] > 0) | (not is_live))
+    return components(model.count("bus"), *links[conducts, :2].T)
+
+
 def cut_off_bays(model: Model) -> Any:
     """By bus, whether closed switches join it to nothing but bays."""
     merged = joined_by(model, model["switch"].status)

@@ -2,14 +2,19 @@
 
 from __future__ import annotations
 
+from typing import Any
+
 import numpy as np
 import pandas as pd
 
-from tieline.importer.model import Model
+from tieline.importer.model import AFTER_AN_OUTAGE_S, OUTAGES_ONLY, Model
 
-AFTER_AN_OUTAGE_S = 600.0
-"""An outage is judged by the highest limit that may last this long."""
 GAUGE = ["branch", "end", "unit"]
+
+
+def outage_duration(rating: Any, lasting: Any) -> Any:
+    """For a rating that is meant for after an outage, beside the `lasting` one."""
+    return np.where(np.asarray(rating) < np.asarray(lasting), OUTAGES_ONLY, AFTER_AN_OUTAGE_S)
 
 
 def keep_strictest(model: Model) -> None:
@@ -21,7 +26,7 @@ def keep_strictest(model: Model) -> None:
     """
     ladder = [*GAUGE, "group"]
     stated = model["limit"]
-    is_sole = ~stated.duplicated(GAUGE, keep=False) & np.isinf(stated.duration_s)
+    is_sole = ~stated.duplicated(GAUGE, keep=False) & np.isinf(stated.duration_s) | (stated.duration_s == OUTAGES_ONLY)
     model.tables["limit"] = stated[is_sole].drop(columns="group").reset_index(drop=True)
     if is_sole.all():
         return

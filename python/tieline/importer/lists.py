@@ -24,7 +24,8 @@ def outage_list(file: Path | None, model: Model, raw_case: Case | None, options:
     if file is None:
         return default_list(model, options.faults, by_name=options.own).encode(), model
     content = without_utf16(file.read_bytes())
-    if file.suffix.lower() == ".con" or re.search(rb"^\s*CONTINGENCY\s[^,;]*$", content, re.I | re.M):
+    is_tielines = _header_of(content.decode("utf-8", "replace").splitlines()) is not None
+    if not is_tielines and (file.suffix.lower() == ".con" or re.search(rb"^\s*CONTINGENCY\s", content, re.I | re.M)):
         text, extended = con_list(file, model, raw_case, by_name=options.own)
         return text.encode(), extended
     add_listed_idle(model, content)

@@ -36,14 +36,22 @@ LOOSE = ("regulated_bus", "transformer", "dc_line")
 OPTIONAL_COLUMNS: dict[str, dict[str, Any]] = {
     "bus": {"bay": False, "by_output": False},
     "gen": {"converter": False, "dc_end": False, "dc_line": NONE, "plant": 0, "pool": 0},
+    "limit": {"outages_only": False},
     "action": {"past_limits": False},
 }
 """Columns with their defaults. They are written only where used, so that a new one changes no model's version."""
 
 POOLED = {"pmin_mw": "pooled_pmin_mw", "pmax_mw": "pooled_pmax_mw"}
 """For a unit's present range, its lasting part of its pool's. The center is told that, and divides the pool itself."""
+AFTER_AN_OUTAGE_S = 600.0
+"""An outage is judged by the highest limit that may last this long."""
+OUTAGES_ONLY = -AFTER_AN_OUTAGE_S
+"""In place of a limit's duration: it holds after an outage though others are higher, and not in the base case."""
 FAR_SHUNT = ["far_g_pu", "far_b_pu"]
 """Columns of ties, which only some models have."""
+
+SUPPLY = {"vm_pu": 0.0, "pmin_mw": -np.inf, "pmax_mw": np.inf}
+"""Columns of ties that say what the network behind can give, with their defaults."""
 
 LABEL_LENGTH = 50  # In letters of up to four bytes.
 
@@ -78,10 +86,12 @@ class Model:
     """The units that stand for a whole network."""
     unsolved_buses: frozenset[str] = frozenset()
     """Those that the file's solution leaves out."""
-    half_solved_ties: tuple[str, ...] = ()
-    """The live ties whose flow needs the voltage of one of those."""
-    is_solved: bool = False
-    """The file has the voltages from which the flows to other areas come. Set only with `own_area`."""
+    unsolved_ties: tuple[str, ...] = ()
+    """The live ties to other areas whose flow needs voltages that the file lacks, or that do not balance."""
+    unmodelled_buses: frozenset[str] = frozenset()
+    """Those of other areas at which equipment is left out, so that they need not balance."""
+    abroad: frozenset[str] = frozenset()
+    """The names of the file's equipment that lies beyond `own_area`."""
     gauges: int = 0
     """So many of the last branches only bear the limits of switches."""
     ready: frozenset[str] = frozenset()
@@ -112,6 +122,9 @@ class Model:
         elif len(rows):
             self.tables[table] = pd.concat([self[table], rows], ignore_index=True)
         return np.arange(start, start + len(rows))
+
+    def names(self) -> set[str]:
+        return {name for rows in self.tables.values() for name in rows.get("name", ())}
 
     def is_own(self, *buses: Any) -> Any:
         """By element, whether any of its buses will be kept. A neighbour's equipment gets no file refused."""
@@ -149,6 +162,8 @@ class Model:
         written = {}
         for table in self.tables:
             rows = self.stated(table)
+            if table == "limit":
+                rows = rows.assign(outages_only=rows.duration_s == OUTAGES_ONLY, duration_s=rows.duration_s.abs())
             columns = {name: rows[name].astype(int) for name in rows.select_dtypes(bool)}
             for name, target in self.references(table).items():
                 known = np.append(numbers.get(target, []), 0).astype(int)
@@ -178,6 +193,8 @@ def _part_ties(branches: pd.DataFrame) -> tuple[pd.DataFrame, pd.DataFrame]:
         return branches, branches[:0]
     is_tie = branches.boundary.notna()
     inner = branches[~is_tie].drop(
-        columns=["boundary", "former_boundary", "base_kv", "p_mw", "q_mvar", "vm_pu", *FAR_SHUNT], errors="ignore"
+        columns=["boundary", "former_boundary", "base_kv", "p_mw", "q_mvar", *SUPPLY, *FAR_SHUNT], errors="ignore"
     )
-    return inner, branches[is_tie].drop(columns=["to_bus", "transformer"]).rename(columns={"from_bus": "bus"})
+    ties = branches[is_tie].rename(columns={"from_bus": "bus"})
+    unused = [column for column, default in SUPPLY.items() if column in ties and (ties[column] == default).all()]
+    return inner, ties.drop(columns=["to_bus", "transformer", *unused])

@@ -14,33 +14,30 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
-from tieline.importer.balance import ratios_and_factors
+from tieline.importer.balance import Balance, ratios_and_factors
 from tieline.importer.borders import tie_names
 from tieline.importer.far_ends import far_limits
 from tieline.importer.former_names import former_names
-from tieline.importer.graph import components
-from tieline.importer.injections import SETPOINTS_PU, add_converters_as_units, choose_reference, has_reactive_range
-from tieline.importer.model import BASE_MVA, NONE, Model, written_label
+from tieline.importer.injections import add_converters_as_units, choose_reference
+from tieline.importer.model import NONE, Model, written_label
 from tieline.importer.options import Options
+from tieline.importer.outsiders import reach_units, supplies_beyond_area
 from tieline.importer.raw_case import RATES, Case, key_of
 from tieline.importer.refusal import BadInput, listed, refuse
 from tieline.importer.stated_flows import lack_voltages, midpoint_flows
-from tieline.importer.stated_voltages import holds_solution
 from tieline.importer.turning import from_the_other_end, to_be_turned, turn
 
-MIDPOINT_ITERATIONS = 20
 
-
-def keep_area(model: Model, options: Options, case: Case | None) -> None:
-    """`case` has the file's records, if it is RAW."""
+def keep_area(model: Model, options: Options, case: Case | None, balance: Balance) -> None:
+    """`case` has the file's records, if it is RAW. `balance` is that of the whole file."""
     area = options.area
     inside = (model["bus"].area == area).to_numpy()
     if not inside.any():
         raise BadInput(f"it has no area {area}, only {', '.join(map(str, np.unique(model['bus'].area)))}")
-    switches = model["switch"]
+    switches, in_file = model["switch"], model.names()
     refuse("switches between areas", switches.name[inside[switches.from_bus] != inside[switches.to_bus]])
     _cut_dc_lines(model, inside, options.boundaries or frozenset(), case.nodes if case else {})
-    _cut_branches(model, inside, options, case)
+    _cut_branches(model, inside, options, case, balance)
     for table in ("shunt", "tap"):
         if model.count(table) and "regulated_bus" in (rows := model[table]):
             abroad = (rows.regulated_bus != NONE) & ~inside[rows.regulated_bus]
@@ -58,7 +55,7 @@ def keep_area(model: Model, options: Options, case: Case | None) -> None:
         if model.count(table):
             model.keep(table, np.isin(np.arange(model.count(table)), model[owner][table]))
     _drop_schemes_abroad(model)
-    model.detailed = model.detailed[inside]
+    model.detailed, model.abroad = model.detailed[inside], frozenset(in_file - model.names())
     if not model["bus"].reference.any():
         choose_reference(model, [])
 
@@ -82,35 +79,10 @@ def _drop_schemes_abroad(model: Model) -> None:
     model.keep("scheme", ~abroad)
 
 
-def _reach_units(model: Model, within: Any, is_live: bool) -> Any:
-    """By bus, whether a way through the buses `within` leads to a unit that can carry an island. With `is_live`, the
-    way must be closed and the unit must run."""
-    units = model["gen"]
-    carries = (units.regulates & has_reactive_range(units)) | (units.pmax_mw > units.pmin_mw.clip(lower=0))
-    units = units[carries & ~(units.compensator | units.converter).astype(bool) & (units.status | (not is_live))]
-    is_open = np.append(within & (model["bus"].status.to_numpy(bool) | (not is_live)), False)
-    links = np.vstack([model[table][["from_bus", "to_bus", "status"]].to_numpy(int) for table in ("branch", "switch")])
-    conducts = is_open[links[:, :2]].all(axis=1) & ((links[:, 2] > 0) | (not is_live))
-    island = components(model.count("bus"), *links[conducts, :2].T)
-    return np.isin(island, island[units.bus[is_open[units.bus]]])
-
-
 def _are_dead(model: Model, inside: Any) -> Any:
     """By bus of another area, whether it is off or has lost its units. A mere stub has none to lose."""
-    is_fed = _reach_units(model, np.ones_like(inside), is_live=True)
-    return ~model["bus"].status.to_numpy(bool) | (_reach_units(model, ~inside, is_live=False) & ~is_fed)
-
-
-def _feeding_voltages(model: Model, inside: Any, arrives: Any, near: Any, flow: Any) -> Any:
-    """By branch, the voltage at its midpoint if the far end can feed the center, and otherwise 0. `flow` leaves the
-    center. Worked out from that and the `near` voltage, those of parallel jumpers agree despite the file's rounding."""
-    branches = model["branch"]
-    can_feed = _reach_units(model, ~inside, is_live=True)
-    can_feed = can_feed[np.where(arrives, branches.from_bus, branches.to_bus)]
-    half, midpoint = (branches.r_pu + 1j * branches.x_pu).to_numpy() / 2, np.where(near == 0, 1, near)
-    for _ in range(MIDPOINT_ITERATIONS):
-        midpoint = np.where(near == 0, 1, near - half * np.conj(flow / BASE_MVA / midpoint))
-    return can_feed * np.where(pd.Series(np.abs(midpoint)).between(*SETPOINTS_PU), np.abs(midpoint).round(12), 1)
+    is_fed = reach_units(model, np.ones_like(inside), is_live=True)
+    return ~model["bus"].status.to_numpy(bool) | (reach_units(model, ~inside, is_live=False) & ~is_fed)
 
 
 def _cut_dc_lines(model: Model, inside: Any, paired: frozenset[str], nodes: Mapping[int, Iterable[str]]) -> None:
@@ -225,23 +197,24 @@ def _note_unpaired(model: Model, ties: pd.DataFrame, far_areas: Any, paired: fro
         model.remarks += listed(what, ties.name[is_fixed & (far_areas == area)])
 
 
-def _cut_branches(model: Model, inside: Any, options: Options, case: Case | None) -> None:
+def _cut_branches(model: Model, inside: Any, options: Options, case: Case | None, balance: Balance) -> None:
     """The from end's half has the transformer. Each half has its own end's shunt and limits."""
     names, branches = _midpoint_names(model, inside, options.boundaries), model["branch"]
     has_from, has_to = inside[branches.from_bus], inside[branches.to_bus] & (branches.to_bus != NONE)
     leaves, arrives = (has_from & ~has_to & (branches.to_bus != NONE)).to_numpy(), (has_to & ~has_from).to_numpy()
     cut = leaves | arrives
     (flow, start, end), (ratios, _) = midpoint_flows(model, inside), ratios_and_factors(model)
-    model.is_solved, (lacks_voltage, has_gap) = holds_solution(model), lack_voltages(model, inside)
-    if not model.is_solved:
-        what = "ties that carry no real flow unless a member has their other half, since the file holds no solution"
-        model.remarks += listed(what, branches.name[cut & branches.status])
+    lacks_voltage, has_gap = lack_voltages(model, inside)
+    far_buses = np.where(arrives, branches.from_bus, branches.to_bus)
+    flow = np.where(lacks_voltage | balance.is_dead[far_buses], 0, np.where(arrives, -flow, flow))
+    is_false = cut & branches.status.to_numpy(bool) & balance.are_false(branches, far_buses, flow.real)
+    what = "ties that carry no real flow unless a member has their other half, since the file holds no solution there"
+    model.remarks += listed(what, branches.name[is_false])
     model.far_ratios = dict(zip(branches.name[arrives], ratios[arrives], strict=True))
-    model.half_solved_ties = tuple(branches.name[cut & has_gap & model.is_solved])
+    model.unsolved_ties = tuple(branches.name[is_false | (cut & has_gap)])
     what = "ties that carry nothing unless a member has their other half, since an end has no voltage"
-    model.remarks += listed(what, model.half_solved_ties)
-    flow = np.where(lacks_voltage, 0, np.where(arrives, -flow, flow))
-    feeding_pu = _feeding_voltages(model, inside, arrives, np.where(arrives, end, start), flow)
+    model.remarks += listed(what, branches.name[cut & has_gap & ~is_false])
+    supplies = supplies_beyond_area(model, inside, cut, np.where(arrives, end, start), flow)
     if model.count("tap"):
         taps, steps = model["tap"], model["tap_step"]
         varies = (steps[["r_factor", "x_factor"]] - 1).abs().max(axis=1) > 1e-9
@@ -267,11 +240,11 @@ def _cut_branches(model: Model, inside: Any, options: Options, case: Case | None
 
     _name_midpoints(model, names, options, case)
     if options.boundaries is not None and cut.any():
-        far_buses = np.where(arrives, branches.from_bus, branches.to_bus)[cut]
-        _note_unpaired(model, branches[cut], model["bus"].area.to_numpy()[far_buses], options.boundaries)
+        _note_unpaired(model, branches[cut], model["bus"].area.to_numpy()[far_buses[cut]], options.boundaries)
     branches.loc[cut, "base_kv"] = model["bus"].base_kv.to_numpy()[branches.to_bus[cut]]
     branches.loc[cut, "p_mw"], branches.loc[cut, "q_mvar"] = flow.real[cut], flow.imag[cut]
-    branches.loc[cut, "vm_pu"] = feeding_pu[cut]
+    for column, values in supplies.items():
+        branches.loc[cut, column] = values
     branches.loc[cut, ["r_pu", "x_pu"]] /= 2
     for part in "gb":
         branches.loc[arrives, f"{part}_pu"] += branches[f"{part}_asym_pu"]

@@ -65,6 +65,10 @@ class Case:
     remarks: list[str] = field(default_factory=list)
     nodes: dict[int, list[str]] = field(default_factory=dict)
     """By bus, the names of the nodes that it has become in the model."""
+    unmodelled_buses: set[int] = field(default_factory=set)
+    """The neighbours' that have equipment which would be refused."""
+    impedance_factors: dict[str, complex] = field(default_factory=dict)
+    """By winding, from its correction table."""
     is_rawx: bool = False
     rates_transformers_in_mva: bool = True
     """XFRRAT. Otherwise a rating is a current, stated as the MVA that it makes at the nominal voltage."""
@@ -95,6 +99,7 @@ class Case:
     def refuse(self, what: str, rows: pd.DataFrame) -> None:
         """A neighbour's equipment is no part of the model, and so no reason."""
         refuse(what, rows.title[rows.is_own])
+        self.unmodelled_buses.update(rows.filter(BUS_FIELDS).to_numpy(int).ravel().tolist())
 
     def ratings(self) -> pd.DataFrame:
         """A row for each line and each winding."""

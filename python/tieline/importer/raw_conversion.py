@@ -10,7 +10,7 @@ import pandas as pd
 
 from tieline.importer.controls import Converted
 from tieline.importer.gauges import rate_switches
-from tieline.importer.limits import AFTER_AN_OUTAGE_S
+from tieline.importer.limits import outage_duration
 from tieline.importer.model import Model
 from tieline.importer.options import Options
 from tieline.importer.powsybl.conversion import Loaded, convert
@@ -18,6 +18,7 @@ from tieline.importer.raw import SECTIONS, Raw
 from tieline.importer.raw_case import ISOLATED_BUS, Case, rows_in
 from tieline.importer.raw_controls import MOVES_ANGLE, MOVES_RATIO, complete_taps, complete_units
 from tieline.importer.raw_fields import KIND_OF_SECTION, Field, fields_of_lines
+from tieline.importer.raw_impedance_tables import correct_impedances
 from tieline.importer.raw_nodes import Nodes
 from tieline.importer.raw_shunts import add_switched_shunts, set_shunt_controls
 from tieline.importer.refusal import BadInput, listed
@@ -102,6 +103,7 @@ def convert_case(case: Case, plain: Loaded, options: Options) -> Converted:
     model.remarks = []  # They are about what was withheld.
     _complete_buses(case, model)
     _complete_three_windings(windings[windings.kbus != 0], model)
+    correct_impedances(case, model)
     _add_outage_ratings(case, model, options.outage_rating)
     empty = rows_in(model, "shunt", case["fixshunt"].title[_have_no_size(case["fixshunt"])])
     model["shunt_step"].loc[model["shunt_step"].shunt.isin(empty), "b_mvar"] = 0.0
@@ -116,6 +118,7 @@ def convert_case(case: Case, plain: Loaded, options: Options) -> Converted:
     _shorten_names_of_places(model)
     model.detailed = nodes.are_detailed()
     model.remarks += case.remarks
+    model.unmodelled_buses = frozenset(f"B{bus}" for bus in case.unmodelled_buses)
     return Converted(model, _estimated_dc_lines(case))
 
 
@@ -181,16 +184,15 @@ def _restate_ratings_in_mva(case: Case, windings: pd.DataFrame, model: Model) ->
 
 
 def _rate_substation_switches(switches: pd.DataFrame, model: Model, outage_rating: int) -> None:
-    is_lower = (named := switches[f"rate{outage_rating}"]).between(0, switches.rate1, inclusive="neither")
-    model.remarks += listed("switches whose lower outage rating holds in the base case too", switches.title[is_lower])
-    switches = switches.assign(rate1=switches.rate1.mask(is_lower, named))
-    for which, duration_s in ({outage_rating: AFTER_AN_OUTAGE_S} | {1: np.inf}).items():
+    for which in dict.fromkeys((outage_rating, 1)):
         rated = switches.assign(mva=switches[f"rate{which}"]).query("mva > 0")
+        rated["duration_s"] = np.inf if which == 1 else outage_duration(rated.mva, rated.rate1)
         inner, outer = rated[rated.is_inner], rated[~rated.is_inner]
-        rate_switches(model, rows_in(model, "switch", inner.title), _amperes(inner.mva, inner.from_kv), duration_s)
+        amperes = _amperes(inner.mva, inner.from_kv)
+        rate_switches(model, rows_in(model, "switch", inner.title), amperes, inner.duration_s.to_numpy())
         for end in ("from", "to"):
             rows, amperes = rows_in(model, "branch", outer.title), _amperes(outer.mva, outer[f"{end}_kv"])
-            model.add("limit", branch=rows, end=end, unit="A", value=amperes, duration_s=duration_s)
+            model.add("limit", branch=rows, end=end, unit="A", value=amperes, duration_s=outer.duration_s)
 
 
 def _add_outage_ratings(case: Case, model: Model, which: int) -> None:
@@ -204,13 +206,11 @@ def _add_outage_ratings(case: Case, model: Model, which: int) -> None:
         raise BadInput(f"it has three ratings, and --outage-rating is {which}")
     rated, branches = rated[rated[f"rate{which}"] > 0], model["branch"]
     rows = rows_in(model, "branch", rated.title)
-    # An outage is judged by the highest limit that lasts long enough, but also by this rating.
-    branches["rate_c_mva"] = 0.0
-    branches.loc[rows, "rate_c_mva"] = rated[f"rate{which}"].where(rated[f"rate{which}"] < rated.rate1, 0.0).to_numpy()
+    duration_s = outage_duration(rated[f"rate{which}"], rated.rate1)
     for end in ("from", "to"):
         has_end = (end == "from") | (branches.transformer.to_numpy()[rows] < 0)
         kv = model["bus"].base_kv.to_numpy()[branches[f"{end}_bus"].to_numpy()[rows]]
         amperes = _amperes(rated[f"rate{which}"], kv)
         model.add(
-            "limit", branch=rows[has_end], end=end, unit="A", value=amperes[has_end], duration_s=AFTER_AN_OUTAGE_S
+            "limit", branch=rows[has_end], end=end, unit="A", value=amperes[has_end], duration_s=duration_s[has_end]
         )

@@ -8,7 +8,7 @@ import pandas as pd
 from tieline.importer.raw_case import BUS_FIELDS, LOAD_BUS, PLANT_BUS, RATES, TITLES, Case, key_of, titles_of
 from tieline.importer.raw_controls import FOLLOWS_POWER_FACTOR, MOVES_RATIO
 from tieline.importer.raw_fields import fields_read
-from tieline.importer.raw_impedance_tables import correct_impedances
+from tieline.importer.raw_impedance_tables import read_impedance_tables
 from tieline.importer.refusal import BadInput, listed, refuse
 
 LEAST_LOAD_MW = 1e-5
@@ -50,7 +50,7 @@ def correct(case: Case) -> None:
     _restate_vsc_lines(case)
     _keep_converters_within_ratings(case)
     _complete_transformers(case)
-    correct_impedances(case)
+    read_impedance_tables(case)
     _fix_taps_without_a_range(case)
 
 

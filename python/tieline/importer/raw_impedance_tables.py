@@ -1,22 +1,20 @@
-"""Impedance correction tables, which PowSyBl passes over. The factor at a winding's present ratio or angle goes into
-the transformer's record."""
+"""Impedance correction tables, which PowSyBl passes over. The factor at a winding's present ratio or angle scales that
+winding's branch in the model."""
 
 from __future__ import annotations
-
-from typing import Any
 
 import numpy as np
 import pandas as pd
 
-from tieline.importer.raw_case import Case
+from tieline.importer.model import Model
+from tieline.importer.raw_case import Case, rows_in
 from tieline.importer.raw_controls import MOVES_ANGLE
 
-PAIRS = "1_2", "2_3", "3_1"
-RATIOS_IN_KV, ON_SYSTEM_BASE, AS_LOAD_LOSS = 2, 1, 3
-"""A value of CW, and two of CZ."""
+RATIOS_IN_KV, AS_LOAD_LOSS = 2, 3
+"""A value of CW, and one of CZ."""
 
 
-def correct_impedances(case: Case) -> None:
+def read_impedance_tables(case: Case) -> None:
     rows, points = case["transformer"], case["impcor"]
     points = points.assign(factor=points.refact + 1j * points.imfact).sort_values("tap", kind="stable")
     tables = dict(list(points[points.factor != 0].groupby("itable")))
@@ -26,11 +24,18 @@ def correct_impedances(case: Case) -> None:
         if np.isnan(factors).any() or row.cz == AS_LOAD_LOSS or (row.kbus and row.zcod):
             beyond.append(index)
             continue
-        for pair, impedance in zip(PAIRS, _corrected(row, factors), strict=False):
-            rows.loc[index, [f"r{pair}", f"x{pair}"]] = impedance.real, impedance.imag
+        names = [f"{row.title} winding {side}" for side in "123"] if row.kbus else [row.title]
+        case.impedance_factors |= dict(zip(names, factors, strict=True))
         corrected.append(index)
     case.refuse("impedance corrections with CW 2, CZ 3 or ZCOD 1, or without a table", rows.loc[beyond])
     case.remark("transformers whose impedance correction is that of the present position", rows.loc[corrected])
+
+
+def correct_impedances(case: Case, model: Model) -> None:
+    if case.impedance_factors:
+        branches, rows = model["branch"], rows_in(model, "branch", case.impedance_factors)
+        impedance = (branches.r_pu + 1j * branches.x_pu).to_numpy()[rows] * list(case.impedance_factors.values())
+        branches.loc[rows, "r_pu"], branches.loc[rows, "x_pu"] = impedance.real, impedance.imag
 
 
 def _factor(row: pd.Series, side: str, tables: dict[float, pd.DataFrame]) -> complex:
@@ -44,14 +49,3 @@ def _factor(row: pd.Series, side: str, tables: dict[float, pd.DataFrame]) -> com
     if row.cw == RATIOS_IN_KV and (may_be_kv or not by_angle):
         return np.nan
     return complex(np.interp(row[f"ang{side}" if by_angle else f"windv{side}"], table.tap, table.factor))
-
-
-def _corrected(row: pd.Series, factors: Any) -> Any:
-    """The impedances between the buses. With three windings, each factor is for that winding's branch of the star."""
-    between = np.array([complex(row[f"r{pair}"], row[f"x{pair}"]) for pair in PAIRS])
-    if not row.kbus:
-        return between[:1] * factors
-    bases = np.ones(3) if row.cz == ON_SYSTEM_BASE else np.array([row[f"sbase{pair}"] for pair in PAIRS])
-    between /= bases
-    star = (between.sum() / 2 - np.roll(between, -1)) * factors
-    return (star + np.roll(star, -1)) * bases

@@ -5,18 +5,20 @@ from __future__ import annotations
 import re
 from pathlib import Path
 
+import numpy as np
 import pypowsybl
 
 from tieline.importer.archives import members_of, text_of, zipped
-from tieline.importer.balance import unbalanced_buses
+from tieline.importer.balance import Balance
 from tieline.importer.cgmes.conversion import convert_export
 from tieline.importer.cgmes.exports import LASTING, Export
-from tieline.importer.cgmes.files import is_cgmes, profiles_of
+from tieline.importer.cgmes.files import Profile, is_cgmes, profiles_of
 from tieline.importer.controls import Converted, settle_controls
 from tieline.importer.gauges import add_gauges
 from tieline.importer.injections import ensure_reference
 from tieline.importer.model import Model
 from tieline.importer.options import Options
+from tieline.importer.outsiders import needy_ties, state_supplies_at_points
 from tieline.importer.own_area import keep_area
 from tieline.importer.powsybl.conversion import Loaded, convert, export_details
 from tieline.importer.powsybl.details import Details
@@ -52,23 +54,21 @@ class Reader:
         """Of the last file, if that was RAW."""
         self.lasting: set[str] = set()
         """The kinds of CGMES profile in the last file that later files may leave out."""
-        self._was_solved = False
-        self.has_lost_voltages = False
-        """The last file lacks a solution, and an earlier one had it."""
+        self._needs_voltages = options.area is not None
+        """Those of CGMES take long to read, and are otherwise only a start."""
 
     def read(self, path: Path, check_balance: bool = False) -> Model:
         try:
             source = self._read(members_of(path))
             if source.model.count("bus") == 0:
                 raise BadInput("it has no bus")
-            if check_balance:
-                source.model.remarks += unbalanced_buses(source.model)
             settle_controls(source, self._options)
+            if check_balance or self._options.area is not None:
+                balance = Balance(source.model, source.has_stale_voltages and self._needs_voltages)
+                source.model.remarks += balance.remarks() if check_balance else []
+            state_supplies_at_points(source.model, source.has_stale_voltages, self._options.boundaries)
             if self._options.area is not None:
-                keep_area(source.model, self._options, self.raw_case)
-                is_solved = source.model.is_solved and not source.has_stale_voltages
-                self.has_lost_voltages = self._was_solved and not is_solved
-                self._was_solved |= is_solved
+                keep_area(source.model, self._options, self.raw_case, balance)
             if self._options.boundaries is not None:
                 ensure_reference(source.model, self._options.boundaries)
             add_gauges(source.model)
@@ -81,10 +81,7 @@ class Reader:
     def _read(self, members: dict[str, bytes]) -> Converted:
         self.raw_case, self.lasting = None, set()
         if is_cgmes(members):
-            profiles = profiles_of(members)
-            self._cgmes = Export.of(profiles, self._cgmes, needs_voltages=self._options.area is not None)
-            self.lasting = {profile.kind for profile in profiles}.intersection(LASTING)
-            return convert_export(self._cgmes, self._options)
+            return self._read_cgmes(profiles_of(members))
         if len(members) != 1:
             raise BadInput(f"it holds {len(members)} files, and they are not CGMES")
         [content] = members.values()
@@ -106,6 +103,15 @@ class Reader:
         if re.match(r"(@!.*\n\s*)*[01]\s*[,\s]\s*[\d.,]", start):
             return self._read_raw(case_of_raw(text_of(content), self._options.area))
         raise BadInput(f"it is not {FORMATS}" if content else "it is empty")
+
+    def _read_cgmes(self, profiles: list[Profile]) -> Converted:
+        export = Export.of(profiles, self._cgmes, self._needs_voltages)
+        source = convert_export(export, self._options)
+        if not self._needs_voltages and np.any(needy_ties(source.model, self._options.boundaries)):
+            self._needs_voltages = True
+            return self._read_cgmes(profiles)
+        self._cgmes, self.lasting = export, {profile.kind for profile in profiles}.intersection(LASTING)
+        return source
 
     def _read_iidm(self, name: str, content: bytes) -> Converted:
         network = _load(name, content)

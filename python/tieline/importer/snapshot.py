@@ -10,7 +10,7 @@ import pandas as pd
 
 from tieline.importer.balance import ratios_and_factors
 from tieline.importer.graph import joined_by
-from tieline.importer.model import FAR_SHUNT, POOLED, Model
+from tieline.importer.model import FAR_SHUNT, POOLED, SUPPLY, Model
 from tieline.importer.open_ends import rows_for_open_ends
 from tieline.importer.powsybl.details import SHARES
 
@@ -32,7 +32,7 @@ FIELDS = {
         "status": "status",
     },
     "branch": {"status": "status", "p_mw": "p", "q_mvar": "q", "tap": "tap", "shift_deg": "shift"}
-    | {"rate_c_mva": "rate_c", "vm_pu": "vm"}
+    | {"vm_pu": "vm", "pmin_mw": "pmin", "pmax_mw": "pmax"}
     | {column: column.removesuffix("_pu") for column in CIRCUIT},
     "tap": {"position": "position"},
     "limit": {"value": "value"},
@@ -121,7 +121,7 @@ def snapshot_text(model: Model, later: Model) -> str:
             if not stated.any():
                 continue
             numbers = model.numbers(table) if numbers is None else numbers
-            kind = "boundary" if table == "branch" and column in ("p_mw", "q_mvar", "vm_pu") else table
+            kind = "boundary" if table == "branch" and column in ("p_mw", "q_mvar", *SUPPLY) else table
             rows = zip(numbers[stated].tolist(), now[stated].tolist(), strict=True)
             lines += [f"{kind},{number},{fields[column]},{repr(value).removesuffix('.0')}" for number, value in rows]
     return "\n".join([*lines, "end,,,", ""])

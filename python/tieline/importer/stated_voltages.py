@@ -25,8 +25,3 @@ def are_unsolved(model: Model) -> Any:
     """By bus. A node that the importer has added goes with those that closed switches join it to."""
     merged = joined_by(model, model["switch"].status)
     return np.isin(merged, merged[model["bus"].name.isin(model.unsolved_buses)])
-
-
-def holds_solution(model: Model) -> bool:
-    buses = model["bus"]
-    return bool(buses.va_deg[~are_unsolved(model) & ~buses.hidden].any())

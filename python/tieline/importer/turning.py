@@ -48,6 +48,7 @@ def turn(model: Model, rows: list[int]) -> None:
         limits["end"] = np.where(limits.branch.isin(rows) == (limits.end == "from"), "to", "from")
     if model.count("tap"):
         taps = model["tap"]
-        what = "tap changers that keep the file's position, since the charter has their tie from its other end"
-        model.remarks += listed(what, taps.name[taps.branch.isin(rows) & taps.regulates])
+        can_move = np.bincount(model["tap_step"].tap, minlength=len(taps)) > 1
+        what = "tap changers that follow the neighbour's file, since the charter has their tie from its other end"
+        model.remarks += listed(what, taps.name[taps.branch.isin(rows) & can_move])
         model.keep("tap", ~taps.branch.isin(rows))

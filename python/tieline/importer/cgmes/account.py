@@ -76,7 +76,9 @@ def require_known_equipment(objects: Objects, layout: Layout, model: Model) -> N
     live += list(cuts[is_open & objects.in_service(cuts)])
     known = {*CONVERTERS, *DC_SWITCHES, "DCLineSegment", "DCGround", "DCBusbar", "DCShunt"}
     live += [name for name in objects[DC_OWNER].values() if objects.classes.get(name) not in known]
-    live = [name for name in live if model.is_own(layout.buses(layout.terminals.get(name, [""]))).any()]
+    buses = {name: layout.buses(layout.terminals.get(name, [""])) for name in live}
+    model.unmodelled_buses = frozenset(model["bus"].name[[bus for each in buses.values() for bus in each if bus >= 0]])
+    live = [name for name in live if model.is_own(buses[name]).any()]
     named = (f"{local(objects.classes.get(name, 'the undefined'))} {name}" for name in live)
     refuse("equipment that Tieline does not model", named)
     lines, loads = objects.of("ACLineSegment"), objects.of(*CONSUMERS)

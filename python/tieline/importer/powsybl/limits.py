@@ -10,8 +10,7 @@ import numpy as np
 import pandas as pd
 from pypowsybl.network import Network
 
-from tieline.importer.limits import AFTER_AN_OUTAGE_S
-from tieline.importer.model import Model
+from tieline.importer.model import AFTER_AN_OUTAGE_S, Model
 from tieline.importer.refusal import listed
 
 UNITS = {"CURRENT": "A", "APPARENT_POWER": "MVA", "ACTIVE_POWER": "MW"}
