@@ -221,8 +221,8 @@
 - [Three small faults of pack, split and backup](commands/pack-split-and-backup-leads.md)
 - [A paired boundary stayed a fixed load](commands/paired-boundary-stays-a-fixed-load-unannounced.md)
 - [`place` named no file for a typo](commands/place-names-no-file-for-a-typo.md)
-- [A repeated takeover denied the loss of the first](commands/repeated-takeover-says-nothing-is-lost.md)
 - [relieve took a name of digits for a number](commands/relieve-takes-a-name-of-digits-for-a-number.md)
+- [A repeated takeover denied the loss of the first](commands/repeated-takeover-says-nothing-is-lost.md)
 - [The commands blamed the healthy centers](commands/replay-blames-the-healthy-centers.md)
 - [Replay gives up on a slow center](commands/replay-gives-up-on-a-slow-center.md)
 - [A running replay kept a replaced model](commands/replay-keeps-the-old-model.md)
@@ -331,6 +331,7 @@
 - [A breaker to an outsider carried nothing](files/area-import-loses-the-flow-over-a-border-breaker.md)
 - [`--area` misjudges the flow through three windings](files/area-import-misjudges-the-flow-through-three-windings.md)
 - [A line with a blank circuit is no tie after an upgrade](files/blank-circuit-loses-its-tie-in-an-upgrade.md)
+- [A border switched off the load at a bay](files/borders-switch-off-a-boundarys-load.md)
 - [Two injections at a boundary point count as none, and a disconnected one counts](files/boundary-injections-are-lost-or-invented.md)
 - [A CGMES 3 boundary file that declares the equipment profile makes every exchange 0 MW](files/boundary-set-under-the-equipment-profile-loses-all-exchanges.md)
 - [A branch into itself wrote past a heap block](files/branch-into-itself-corrupts-the-heap.md)
@@ -370,9 +371,11 @@
 - [A comma still split a number](files/comma-still-splits-a-number.md)
 - [A compensator that regulates a line's reactive flow is given that flow as its own output](files/compensator-takes-a-flow-target-as-its-output.md)
 - [A statement sheds more than it names](files/con-amount-follows-the-imported-load.md)
+- [A list could not open a multi-section tie](files/con-cannot-open-a-multi-section-tie.md)
 - [A `.con` change of load counts a load behind an open breaker](files/con-change-counts-a-dark-load.md)
 - [A change in MW was shared with units that are off](files/con-change-is-shared-with-units-that-are-off.md)
 - [A change of load misses a negative load](files/con-change-misses-a-negative-load.md): A `.con` change in MW never makes a negative load more negative. At a bus with loads of 100 and -80 MW, an increase of 30 MW adds 150.
+- [A small change was multiplied by loads that nearly cancel](files/con-change-multiplies-loads-that-nearly-cancel.md)
 - [A plant that a list set to 0 MW stayed at its PMIN](files/con-generation-set-to-zero-stays-at-pmin.md)
 - [An increase ignores the loads that a study switches](files/con-increase-ignores-a-studys-switching.md)
 - [A `.con` list with 17 moves is refused](files/con-list-of-17-moves-is-refused.md)
@@ -380,6 +383,7 @@
 - [Lists that move a percentage, or open a multi-section line, were refused](files/con-lists-with-percent-moves-and-long-lines.md)
 - [A move ignores the loads that a study switches](files/con-move-ignores-a-studys-switching.md)
 - [`MOVE` lost the load's reactive power](files/con-move-loses-the-reactive-load.md)
+- [A move of generation invented power](files/con-move-of-generation-invents-power.md)
 - [Moving a whole load registers a model in each cycle](files/con-move-registers-a-model-each-cycle.md)
 - [A load that was removed is moved](files/con-moves-a-removed-load.md)
 - [Load is moved off a bus that feeds in](files/con-moves-load-off-an-infeed.md)
@@ -390,6 +394,7 @@
 - [A load that is set ignores a study's switching](files/con-set-ignores-a-studys-switching.md)
 - [A load that is shed becomes a capacitor](files/con-shed-load-becomes-a-capacitor.md): If a `.con` statement takes more MW off a bus than it draws, its loads stop at 0 MW but their reactive power goes on below 0.
 - [A statement that fits a line and a transformer took one in silence](files/con-statement-fits-a-line-and-a-transformer.md)
+- [A converter stopped if the open bay was in another center](files/converter-stops-when-its-far-bay-is-in-another-center.md)
 - [A converter that ran alone was switched off](files/converter-that-runs-alone-is-switched-off.md)
 - [Two coupled plants had one share](files/coupled-plants-lose-a-share.md)
 - [In a study, an imported unit of fixed output makes up for its own reduction](files/curtailed-wind-park-takes-the-slack.md)
@@ -404,11 +409,13 @@
 - [A DC line to a neighbour without units is off](files/dc-line-to-a-stub-is-off.md)
 - [A DC line's losses vanished in later CGMES exports](files/dc-losses-vanish-in-later-exports.md)
 - [Ditto marks swallowed rows](files/ditto-marks-swallow-rows.md)
+- [A diverged export set the flows to non-members](files/diverged-export-gives-outsiders-false-flows.md)
 - [Three readings registered a model in each cycle](files/drifting-readings-register-a-model-each-cycle.md)
 - [An equivalent branch at a border acted as a transformer](files/equivalent-branch-at-a-border-gets-a-false-ratio.md)
 - [An external grid's setpoint overruled that of the machine beside it](files/equivalent-overrules-a-machines-setpoint.md)
 - [An export from a fast clock was never submitted](files/export-from-a-fast-clock-is-never-submitted.md)
 - [An export from before the first file brought its topology back](files/export-older-than-the-first-file-brings-its-topology-back.md)
+- [An extended ward made real power](files/extended-ward-makes-real-power.md)
 - [A far end's shunt registers a model at each step of a tap](files/far-shunt-registers-a-model-at-each-tap-step.md)
 - [A fault was traced through a disconnected line](files/fault-spreads-through-a-disconnected-line.md)
 - [Feeds and replicas waited for each other after a restore](files/feeds-and-replicas-wait-for-each-other-after-a-restore.md)
@@ -417,6 +424,7 @@
 - [The first of two joined files was dropped](files/first-of-two-joined-files-dropped.md)
 - [Equivalent injections, and units that the file excludes from balancing, take the slack](files/fixed-injections-take-the-slack.md)
 - [A plant without a reactive range ignored its stated output](files/fixed-plant-ignores-its-qg.md)
+- [A flat export with a swing angle passed for solved](files/flat-export-with-a-swing-angle-passes-for-solved.md)
 - [One missing row in a CGMES tap table puts the phase shifter at 0°](files/gap-in-a-tap-table-zeroes-the-phase-shifter.md)
 - [A gap in an SV invents the flow to a non-member](files/gap-in-an-sv-invents-a-flow.md)
 - [Missing voltages gave a tie to a non-member no flow](files/gaps-in-a-files-voltages.md)
@@ -450,12 +458,14 @@
 - [Leads on the importer that are no bugs](files/leads-on-the-importer-that-are-no-bugs.md)
 - [Legal forms of RAW are refused or misnamed](files/legal-forms-of-raw-are-refused.md)
 - [Nearly equal namesakes are paired crosswise](files/like-namesakes-pair-crosswise.md)
+- [A list with the word Contingency was read as a .con file](files/list-that-says-contingency-is-read-as-con.md)
 - [A listed switch leaks into its loop](files/listed-switch-leaks-into-its-loop.md)
 - [Listing a rated breaker moves its flow](files/listing-a-rated-breaker-moves-its-flow.md): Where rated switches form a loop, listing one in an outage changes their flows in the base case. Two like couplers then carry a third and two thirds.
 - [Load that was thrown over counted as lost](files/load-that-is-thrown-over-counts-as-lost.md)
 - [A converter kept an island alive](files/lone-converter-keeps-an-island-alive.md)
 - [A longer cycle ended all publishing of exports that are numbered by time](files/longer-cycle-ends-all-publishing.md)
 - [A lower `--outage-rating` was ignored](files/lower-outage-rating-is-ignored.md)
+- [A lower outage rating was judged in MVA](files/lower-outage-rating-is-judged-in-mva.md)
 - [Each machine of a CGMES generating unit gets the whole unit's PMAX](files/machines-of-one-unit-each-get-its-whole-pmax.md)
 - [A MAT file of version 7.3 with cells of structures was refused](files/mat-73-with-cells-of-structures-refused.md)
 - [The `order` of a solved case was taken for the case](files/mat-of-loose-tables-with-order-refused.md)
@@ -464,6 +474,7 @@
 - [A sound MAT file with a MATLAB string was refused as damaged](files/mat-with-strings-refused-as-damaged.md)
 - [A last table that had lost its name was dropped](files/mat-zeroed-last-table-dropped.md)
 - [A mixed load registers a model in each cycle](files/mixed-load-registers-a-model-each-cycle.md): With `--watch`, a RAW load that has both a constant part and one that follows the voltage registers a new model whenever their ratio changes.
+- [A move at a negative load counted as lost](files/move-off-a-negative-load-counts-as-lost.md)
 - [An export that moved the swing bus was solved with the old one](files/moved-swing-bus-is-ignored-by-the-watch.md)
 - [An ordinary move of a RAW tap registered a new model](files/moving-a-tap-registers-a-new-model.md)
 - [A neighbour's equipment got files other than RAW refused](files/neighbours-equipment-refuses-other-formats.md)
@@ -477,6 +488,7 @@
 - [Opening one end of a line registers a new model](files/opening-one-end-registers-a-new-model.md)
 - [A cycle's export with a CGMES 3 Operation profile is refused](files/operation-profile-is-taken-for-new-equipment.md)
 - [Ordinary `.con` files are refused](files/ordinary-con-files-are-refused.md)
+- [Ordinary pandapower equipment was refused](files/ordinary-pandapower-equipment-is-refused.md)
 - [The outage of a unit lowered its plant's RMPCT](files/outage-of-a-unit-lowers-its-plants-share.md)
 - [Outage of a winding leaves the other two](files/outage-of-a-winding-leaves-the-other-two.md)
 - [The overload of a coupler was no violation](files/overload-of-a-coupler-is-not-judged.md)
@@ -485,6 +497,7 @@
 - [A pandapower line to an idle bus loses its charging](files/pandapower-line-to-an-idle-bus-loses-its-charging.md)
 - [pandapower's external grid does not hold its voltage](files/pandapower-slack-does-not-hold-its-voltage.md)
 - [A pandapower file's stored options are ignored](files/pandapower-stored-options-are-ignored.md)
+- [A pandapower tap at the star point was ignored](files/pandapower-tap-at-the-star-point-is-ignored.md)
 - [A phase shifter that is to hold a line's flow holds its own, and steps the wrong way](files/phase-shifter-holds-its-own-flow-for-a-lines.md)
 - [A plant behind step-up transformers lost share with a unit](files/plant-behind-step-ups-loses-its-share.md)
 - [Buses that only a non-member feeds are dark](files/pocket-fed-by-an-outsider-is-dark.md)
@@ -513,17 +526,23 @@
 - [A RAW unit at a bus of type 1 runs with no remark](files/raw-unit-at-a-load-bus-runs.md)
 - [A RAW unit stops regulating when its remote bus is out](files/raw-unit-stops-regulating-when-its-remote-bus-is-out.md)
 - [RAWX drops what RAW refuses](files/rawx-drops-what-raw-refuses.md)
+- [RealGrid's buses were off, and the importer did not say why](files/realgrid-buses-are-off.md)
 - [A refused export replaced the center's model](files/refused-export-replaces-the-model.md)
 - [A folder that looked empty for a moment had all old exports submitted again](files/remounted-share-replays-every-old-export.md)
 - [Lines that share a circuit were paired in the order of the files](files/repeated-circuits-pair-in-the-files-order.md)
 - [A restarted importer went by a refused export](files/restart-of-the-watch-goes-back-to-an-old-topology.md)
+- [A restarted importer took an unsolved export](files/restarted-importer-takes-an-unsolved-export.md)
 - [Retiring the last record of a UCTE file got every export refused](files/retired-ucte-line-gets-every-export-refused.md)
 - [A transformer that neighbours write from opposite ends founds no federation](files/reversed-transformer-founds-no-federation.md)
 - [Rounded voltages decided the flow over a border breaker](files/rounded-voltages-decide-a-border-breakers-flow.md)
 - [Rows above the header were dropped](files/rows-above-the-header-dropped.md)
 - [Short rows of a model take gigabytes](files/short-rows-of-a-model-take-gigabytes.md)
+- [A non-member's plant of 6 MW carried 90](files/small-plant-abroad-carries-a-pocket.md)
+- [One small unit got a fed area's exports refused](files/small-unit-gets-a-fed-area-refused.md)
 - [A solar plant makes a cut-off feeder the main part](files/solar-plant-makes-a-cut-off-feeder-the-main-part.md)
 - [A center with a second line to one boundary point cannot import its file](files/spare-line-at-a-boundary-point-refuses-the-center.md)
+- [Losing the spur to a small unit blacked out a fed area](files/spur-to-a-small-unit-blacks-out-a-fed-area.md)
+- [Closing a converter's breaker got every snapshot refused](files/stop-line-moves-a-terminal.md)
 - [A study closes a line to an outsider in vain](files/study-closes-an-outer-line-in-vain.md)
 - [A .sub file for transfer studies was refused](files/sub-file-with-participation-is-refused.md)
 - [An unknown `.sub` line drops a rule's outages](files/subsystem-that-is-not-understood-drops-its-outages.md)
@@ -533,6 +552,7 @@
 - [A tap between its steps registered a new model](files/tap-between-steps-registers-a-new-model.md)
 - [A tap between two areas got the split refused](files/tap-between-two-areas-gets-the-split-refused.md)
 - [Ordinary controls of phase shifters and taps are dropped](files/tap-controls-are-dropped-without-a-word.md)
+- [A tap with an impedance table on three windings registered models](files/tap-on-three-windings-with-a-table-registers-a-model.md)
 - [A tee point inside one country is given to another country's center](files/tee-point-goes-to-another-countrys-center.md)
 - [A thousands comma passes for a remark](files/thousands-comma-passes-for-a-remark.md)
 - [A thousands comma spells its own remark](files/thousands-comma-spells-its-own-remark.md)
@@ -548,6 +568,7 @@
 - [A step of a tie's second ratio registers a model](files/ties-second-ratio-registers-a-model.md)
 - [A transformer that ends at a boundary point loses its phase shift and its ratio](files/transformer-at-a-boundary-loses-its-taps.md)
 - [Two transformers with one identifier were refused](files/transformers-with-one-identifier-are-refused.md)
+- [A turned transformer lost its tap changer](files/turned-transformer-loses-its-tap-changer.md)
 - [One of two transformers is dropped if they are written from opposite ends](files/turned-twin-transformer-is-dropped.md)
 - [Opening a twin tie registers a model](files/twin-tie-registers-a-model.md)
 - [Of two SSHs in one export, one gives the time and the other the readings](files/two-sshs-of-one-owner-are-mixed.md)
@@ -560,6 +581,8 @@
 - [Two DC lines of one name are taken for one](files/unrelated-dc-lines-are-paired.md)
 - [Files in UTF-16 were refused](files/utf-16-is-refused.md)
 - [`verify` fails a small network with a loop of rated switches](files/verify-fails-a-small-loop-of-switches.md)
+- [A watched pocket kept the first file's voltage](files/watched-pocket-keeps-its-first-voltage.md)
+- [A pocket was dark in a whole import](files/whole-import-leaves-a-pocket-dark.md)
 - [Other gaps in an SV still invent the flow to a non-member](files/wider-gap-in-an-sv-invents-a-flow.md)
 
 ## Hard outages

@@ -76,8 +76,10 @@
 
 - [A cycle equals a fresh import](files/a-cycle-equals-a-fresh-import.md): Every export gives its own model and outage list, and what a restart needs is kept in the center's folder.
 - [Files that people have, and files that were cut off](files/files-that-people-have.md): What do real exports contain, and how does a cut file show?
+- [A flow is taken only from voltages that balance](files/flows-from-voltages-that-balance.md): Each export with a tie to a non-member is judged by itself, on its whole power and at the ends of those ties.
 - [Holding the model to the file](files/holding-the-model-to-the-file.md): CGMES is parsed into objects, from which the model is built. PowSyBl keeps the part that takes electrical conventions.
 - [Importing operators' files](files/importing-operators-files.md): Which readers, and what do they misread? *Partly superseded.*
+- [Megawatts decide who carries an island](files/megawatts-make-pockets.md): Boundaries feed an island whose units are too small, each within the range of the network behind it.
 - [Named models](files/named-models.md): How do names, switches and limits in amperes reach a solver of buses, and at what cost?
 - [Reading users' files without guessing](files/reading-files-without-guessing.md): Which spellings are accepted, and which are refused?
 - [Giving a synthetic network a solved state without a solver](files/synthetic-operating-point.md): How does a drawn network get a solved state without a solver?

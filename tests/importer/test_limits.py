@@ -52,4 +52,4 @@ def test_a_lower_outage_rating_is_a_current_and_spares_the_base_case(program, tm
     case = changed(case, "acline", "xpu=0.02 rate1=100 rate2=90", 0)
     case["acline"].append(raw_records.record("ibus=1 jbus=2 ckt='2' xpu=0.02 rate1=100 rate2=10"))
     area = assessed_with(program, tmp_path, case, "OPEN LINE FROM BUS 1 TO BUS 2 CKT 2", "--outage-rating", 2)
-    assert [(row["name"], row["allowed_s"]) for row in area["violations"]] == [("L-1-2-1", 0)] * is_overloaded
+    assert [(row["name"], row["allowed_s"]) for row in area["violations"]] == [("L-1-2-1", 0)] * 2 * is_overloaded
