@@ -1,4 +1,4 @@
-"""Marks the test of a bug that is still open. A cure removes the mark, and the line in docs/known-issues.md."""
+"""Marks the test of a bug that is still open. A cure removes the mark, and its line in the README."""
 
 import time
 
