@@ -180,7 +180,7 @@ void Combiner::request_seal(CenterId center, std::uint32_t replica, const peer::
                    .done =
                        [this](const Result& result) {
                          seals_.emplace(result.from().center, result);
-                         if (seals_.size() == host_.membership.centers.size()) {
+                         if (has_all_seals()) {
                            compare_seals();
                          }
                        },
@@ -209,7 +209,7 @@ void Combiner::compare_seals() {
     request_seal(entry.first, seal.from().index, wanted);
     return true;
   });
-  if (seals_.size() == host_.membership.centers.size()) {
+  if (has_all_seals()) {
     publish();
   }
 }
@@ -259,7 +259,7 @@ void Combiner::watch_seals() {
     request_seal(center, seal.from().index, {});
     return true;
   });
-  if (seals_.size() == host_.membership.centers.size()) {
+  if (has_all_seals()) {
     scope_->after(pause_while_isolated, [this] { watch_seals(); });
   }
 }

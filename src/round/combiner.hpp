@@ -31,6 +31,7 @@ class Combiner {
   /// that it is used only if the first's is late.
   void set_standby(bool standby) { standby_ = standby; }
   [[nodiscard]] bool standby() const { return standby_; }
+  [[nodiscard]] bool has_all_seals() const { return seals_.size() == host_.membership.centers.size(); }
 
   /// Starts from nothing. The outlines that were not offered are asked for.
   void solve_base(solver::PerCenter<Offer> offers);

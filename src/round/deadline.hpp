@@ -38,6 +38,7 @@ class Deadline {
   /// This replica has stopped working on the snapshot.
   [[nodiscard]] bool over() const { return final_view_.has_value(); }
   [[nodiscard]] bool proposed() const { return proposal_.has_value(); }
+  [[nodiscard]] bool is_superseded() const { return overtaken_ != Overtaken::no; }
   [[nodiscard]] Pending pending() const;
   /// That replica has said that its own deadline has come.
   [[nodiscard]] bool is_overdue_at(ReplicaId replica) const { return overdue_replicas_.contains(replica); }
@@ -62,7 +63,6 @@ class Deadline {
   /// This run's attempt to write the mark `refused`.
   enum class LoneRefusal { none, writing, failed, written };
 
-  [[nodiscard]] bool is_superseded() const { return overtaken_ != Overtaken::no; }
   [[nodiscard]] bool is_outdated() const { return overtaken_ == Overtaken::published; }
   [[nodiscard]] bool has_refused() const;
   [[nodiscard]] peer::TimeoutReport view() const;

@@ -4,6 +4,7 @@
 #include <map>
 #include <ranges>
 
+#include "round/pace.hpp"
 #include "round/snapshot_round.hpp"
 #include "round/upkeep.hpp"
 
@@ -31,6 +32,13 @@ std::optional<Digest> seal_of(CenterId center, const peer::Record& record) {
   const auto& areas = record.published().areas();
   const auto area = std::ranges::find(areas, raw(center), &peer::SealedArea::center);
   return area == areas.end() ? std::nullopt : Digest::from_bytes(area->seal());
+}
+
+Pace::Ending ending_in(const peer::Record& record) {
+  if (record.has_published()) {
+    return Pace::Ending::published;
+  }
+  return record.incomplete().reason() == peer::REASON_SUPERSEDED ? Pace::Ending::superseded : Pace::Ending::refused;
 }
 
 /// The sender of these waits for the snapshot's outcome, and would go on asking.
@@ -116,6 +124,9 @@ class ReplicaRounds final : public Rounds {
       return;
     }
     site_.store.settle(*snapshot, seal_of(site_.self.center, entry.record));
+    if (*snapshot == in_hand_) {
+      pace_.ended(site_.runtime.now(), ending_in(entry.record));
+    }
     if (const auto round = rounds_.extract(*snapshot); round && site_.events.finished) {
       site_.events.finished(round.mapped().decided());
     }
@@ -170,7 +181,11 @@ class ReplicaRounds final : public Rounds {
         catch_up(catch_up_period);
       }
     } else if (SnapshotRound* round = open_for_others(snapshot)) {
+      const bool gives_way = message.has_gives_way();
       round->receive(from, std::move(message));
+      if (gives_way) {
+        choose();
+      }
     } else if (awaits_outcome(message)) {
       site_.tell_decided(from, snapshot);
     }
@@ -218,9 +233,18 @@ class ReplicaRounds final : public Rounds {
     return found != rounds_.end() && found->second.solvable();
   }
 
+  /// Only the combiner says so, since each replica has its own view of the times.
+  void give_way_if_doomed() {
+    if (has_one_in_hand() && pace_.is_doomed() && rounds_.at(in_hand_).is_combined_here() &&
+        highest_solvable()->first > in_hand_) {
+      rounds_.at(in_hand_).give_way();
+    }
+  }
+
   /// A snapshot that some combiner has begun finishes first. Then the highest that all have announced starts, and
   /// overtakes the others.
   void choose() {
+    give_way_if_doomed();
     const auto begun = std::find_if(rounds_.rbegin(), rounds_.rend(),
                                     [](const auto& each) { return each.second.solvable() && each.second.under_way(); });
     // A gatherer is the first to see its snapshot complete, so two combiners that choose at once may differ. The higher
@@ -231,10 +255,19 @@ class ReplicaRounds final : public Rounds {
       rounds_.at(in_hand_).supersede(Overtaker::in_hand);
     }
     const auto next = begun != rounds_.rend() ? begun : highest_solvable();
-    if (has_one_in_hand() || next == rounds_.rend()) {
+    if (has_one_in_hand()) {
+      pace_.keeps_waiting(highest_solvable()->first);
+      return;
+    }
+    if (const auto last = rounds_.find(in_hand_); last != rounds_.end()) {
+      pace_.ended(site_.runtime.now(), last->second.is_superseded() ? Pace::Ending::superseded : Pace::Ending::refused);
+    }
+    if (next == rounds_.rend() ||
+        (next != begun && std::ranges::any_of(rounds_ | std::views::values, &SnapshotRound::is_being_joined))) {
       return;
     }
     in_hand_ = next->first;
+    pace_.begin(in_hand_, site_.runtime.now(), next->second.deadline());
     next->second.begin();
     if (site_.has_many_centers() && rounds_.size() > 1) {
       next->second.claim_turn();
@@ -278,6 +311,7 @@ class ReplicaRounds final : public Rounds {
   Upkeep upkeep_{site_};
   Digest newest_model_;
   SnapshotId in_hand_{};
+  Pace pace_;
   SnapshotId latest_published_{};
   Instant caught_up_at_ = Instant::min();
   Scope scope_;

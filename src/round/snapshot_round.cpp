@@ -54,6 +54,20 @@ bool SnapshotRound::needs_threads() const {
   return solvable() || (state() == State::gathering && site_.runtime.now() - began_at_ < usual_spread_of_submissions);
 }
 
+// They come within a round trip, unless this replica is cut off or its center has not confirmed its own.
+bool SnapshotRound::is_being_joined() const {
+  constexpr Duration longest_wait = std::chrono::seconds(1);
+  return state() == State::gathering && heard_under_way_at_ &&
+         site_.runtime.now() - *heard_under_way_at_ <
+             std::min(site_.liveness.stretched(longest_wait), site_.deadline / 8);
+}
+
+void SnapshotRound::note_progress() {
+  if (!heard_under_way_at_ && under_way()) {
+    heard_under_way_at_ = site_.runtime.now();
+  }
+}
+
 void SnapshotRound::reached(std::string_view phase) {
   std::erase_if(timeline_.phases, [&](const Timeline::Phase& earlier) { return earlier.name == phase; });
   timeline_.phases.push_back({phase, site_.runtime.now() - began_at_});
@@ -81,6 +95,14 @@ void SnapshotRound::begin() {
   work_->begin();
 }
 
+void SnapshotRound::give_way() {
+  site_.outbox.count("gave_way");
+  peer::RoundMessage message = about(timeline_.snapshot);
+  message.mutable_gives_way();
+  site_.outbox.broadcast(std::move(message));
+  supersede(Overtaker::in_hand);
+}
+
 void SnapshotRound::announced(State before) {
   if (before == State::gathering && state() == State::solvable) {
     reached("pinned");
@@ -95,6 +117,7 @@ void SnapshotRound::serve(const Asked& asked) {
     site_.outbox.decline(*asked, peer::DECLINE_REASON_BUSY);
   } else {
     work_->serve(asked);
+    note_progress();
   }
 }
 
@@ -107,6 +130,7 @@ void SnapshotRound::receive(ReplicaId from, peer::RoundMessage message) {
     deadline_.receive(from, message.timeout_report());
   } else if (!over()) {
     work_on(from, std::move(message));
+    note_progress();
   }
 }
 
@@ -138,6 +162,9 @@ void SnapshotRound::work_on(ReplicaId from, peer::RoundMessage message) {
       break;
     case peer::RoundMessage::kBestBase:
       work_->receive(from, message.best_base());
+      break;
+    case peer::RoundMessage::kGivesWay:
+      supersede(Overtaker::in_hand);
       break;
     default:
       break;

@@ -31,6 +31,10 @@ class SnapshotRound {
   [[nodiscard]] const Announcements& announcements() const { return announcements_.announcements(); }
   [[nodiscard]] bool under_way() const { return work_ && work_->under_way(); }
   [[nodiscard]] bool has_base() const { return work_ && work_->has_base(); }
+  [[nodiscard]] bool is_combined_here() const { return work_ && work_->is_combining(); }
+  [[nodiscard]] bool is_superseded() const { return deadline_.is_superseded(); }
+  /// Others have just begun it, and this replica still fetches its announcements.
+  [[nodiscard]] bool is_being_joined() const;
   [[nodiscard]] Instant deadline() const { return deadline_.at(); }
   [[nodiscard]] Pending pending() const { return deadline_.pending(); }
   /// Gives the finished timeline.
@@ -42,6 +46,8 @@ class SnapshotRound {
   void begin();
   void claim_turn() { work_->claim_turn(); }
   void supersede(Overtaker overtaker) { deadline_.supersede(overtaker); }
+  /// Has all replicas give it up for a higher one.
+  void give_way();
 
   void serve(const Asked& asked);
   void receive(ReplicaId from, peer::RoundMessage message);
@@ -55,11 +61,13 @@ class SnapshotRound {
   /// After an announcement that came in the state `before`.
   void announced(State before);
   void work_on(ReplicaId from, peer::RoundMessage message);
+  void note_progress();
   void reached(std::string_view phase);
 
   Site& site_;
   Task pinned_;
   Instant began_at_;
+  std::optional<Instant> heard_under_way_at_;
   Timeline timeline_;
   std::vector<ReplicaId> order_;
   std::vector<ReplicaId> combiners_;  ///< The same, but with the hubs first.

@@ -33,7 +33,11 @@ class Work {
   [[nodiscard]] bool under_way() const { return state_ != State::waiting; }
   [[nodiscard]] bool has_base() const { return base_ != nullptr; }
   /// Others are further, and wait for this replica.
-  [[nodiscard]] bool behind() const { return !held_.empty() || early_base_ || combine_when_pinned_; }
+  [[nodiscard]] bool behind() const {
+    return !held_.empty() || early_base_ || combine_when_pinned_ || (under_way() && !context_.announcements.pin());
+  }
+  /// This replica is the combiner, and has yet to get what it would publish.
+  [[nodiscard]] bool is_combining() const { return combiner_ && !combiner_->standby() && !combiner_->has_all_seals(); }
 
   /// Opens the area ahead of need, and offers its outline to the combiner.
   void prepare();
