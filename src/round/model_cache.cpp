@@ -16,7 +16,6 @@ namespace {
 
 using Solver = std::shared_ptr<const solver::AreaSolver>;
 
-constexpr std::size_t version_digits = 16;
 constexpr std::size_t models_kept = 4;
 
 /// It depends on the outage's name alone, so it is the same in every model version.
@@ -132,8 +131,13 @@ Solver with_physics(Solver present, Physics physics) {
                                     {present->keys().begin(), present->keys().end()}, physics);
 }
 
+// The digest's first 16 digits. Each status writes those of all models.
 std::string model_version(const Digest& model) {
-  return model.hex().substr(0, version_digits);
+  std::uint64_t first = 0;
+  for (const std::uint8_t byte : std::span(model.value).first<sizeof first>()) {
+    first = first << 8U | byte;
+  }
+  return fmt::format("{:016x}", first);
 }
 
 Blob model_blob(std::string_view center_key, const grid::Model& model) {

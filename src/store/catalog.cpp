@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <limits>
+#include <ranges>
 
 namespace tieline::store {
 namespace {
@@ -23,6 +24,16 @@ Table table_of(std::string_view name) {
 
 bool is_undecided(const Record& record) {
   return record.has_content() && !record.decided();
+}
+
+Record placing_of(const Record& model) {
+  Record placing;
+  placing.set_name(model.name());
+  placing.mutable_content()->set_confirmed(model.content().confirmed());
+  placing.set_rank(model.rank());
+  placing.set_first_offered_at(model.first_offered_at());
+  placing.set_last_offered_at(model.last_offered_at());
+  return placing;
 }
 
 /// A disk that an operator's override passed over may have confirmed another submission than the one since. The one
@@ -97,6 +108,10 @@ Record Catalog::learn(const Record& facts) {
   }
   log(after);
   index(before, after);
+  if (listed_models_ && after.name().starts_with(model_letter) && !after.content().confirmed().empty()) {
+    (*listed_models_)[after.name()] = placing_of(after);
+    model_list_ = nullptr;
+  }
   save_head();
   blob_index_.relink(after.name(), references_of(before), references_of(after));
   changed_(before, after);
@@ -157,6 +172,26 @@ std::vector<Record> Catalog::models() const {
     }
   }
   return found;
+}
+
+std::shared_ptr<const ModelList> Catalog::model_list() const {
+  if (!listed_models_) {
+    listed_models_.emplace();
+    for (const Record& model : models()) {
+      listed_models_->emplace(model.name(), placing_of(model));
+    }
+  }
+  if (!model_list_) {
+    auto list = std::make_shared<ModelList>();
+    std::string bytes;
+    for (const Record& model : *listed_models_ | std::views::values) {
+      list->records.emplace_back(model).AppendToString(&bytes);
+    }
+    list->digest = Digest::of(bytes);
+    list->order = order_models(list->records, 0);
+    model_list_ = std::move(list);
+  }
+  return model_list_;
 }
 
 std::vector<Record> Catalog::undecided() const {

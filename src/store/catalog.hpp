@@ -3,16 +3,26 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "store/blob_index.hpp"
 #include "store/context.hpp"
+#include "store/model_order.hpp"
 #include "store/record.hpp"
 #include "store/rows.hpp"
 
 namespace tieline::store {
+
+/// One replica's confirmed models at one time.
+struct ModelList {
+  std::vector<Record> records;  ///< By name, with only what orders them.
+  Digest digest;                ///< Of those.
+  RankedModels order;           ///< Without the clock.
+};
 
 /// This replica's records, with a log that lists each record once, at its last change. Siblings follow that log.
 class Catalog {
@@ -37,6 +47,8 @@ class Catalog {
 
   /// The confirmed models, in no order.
   [[nodiscard]] std::vector<Record> models() const;
+  /// The same from memory, since every status asks.
+  [[nodiscard]] std::shared_ptr<const ModelList> model_list() const;
   /// The snapshots that have a submission and no decision.
   [[nodiscard]] std::vector<Record> undecided() const;
   /// Whether this disk has lost some of the log that it had when it gave `cursor`.
@@ -68,6 +80,8 @@ class Catalog {
   center::StoreHead head_;
   Instant service_began_;
   std::uint64_t position_;
+  mutable std::optional<std::map<std::string, Record>> listed_models_;  ///< By name, once they have been asked for.
+  mutable std::shared_ptr<const ModelList> model_list_;                 ///< Null after a change.
   /// Of the undecided records that this run has learnt. Its wall clock may have been wrong then.
   std::map<std::string, Instant> submitted_at_;
   std::set<std::string> counted_ages_;  ///< Those of them in which no wall clock had a part.

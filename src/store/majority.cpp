@@ -34,6 +34,21 @@ bool is_contested(const Replies& replies) {
   return count_of(replies, Reply::NO) + count_of(replies, Reply::MAY_CHANGE) + count_of(replies, Reply::TIED) > 0;
 }
 
+std::vector<Record> merged_models(const Replies& replies, const ModelList& askers) {
+  std::map<std::string, Record> merged;
+  const auto add = [&merged](const Record& model) {
+    merge(merged.try_emplace(model.name(), model).first->second, model, 0);
+  };
+  for (const Reply& reply : replies | std::views::values) {
+    std::ranges::for_each(reply.records(), add);
+  }
+  if (std::ranges::any_of(replies | std::views::values, &Reply::has_same_models)) {
+    std::ranges::for_each(askers.records, add);
+  }
+  const auto records = merged | std::views::values;
+  return {records.begin(), records.end()};
+}
+
 center::StoredAttempt describe(const Bundle& bundle) {
   center::StoredAttempt attempt;
   attempt.set_seal(bundle.seal.digest.bytes());
@@ -174,17 +189,19 @@ void Majority::write_mark(SnapshotId snapshot, const std::optional<Bundle>& bund
 
 void Majority::rank_models(std::function<void(std::optional<RankedModels>)> done) {
   Request request;
-  request.set_list_models(true);
-  ask(std::move(request), [this, done = std::move(done)](const Replies& replies) {
-    std::map<std::string, Record> merged;
-    for (const auto& [replica, reply] : replies) {
-      for (const Record& model : reply.records()) {
-        merge(merged.try_emplace(model.name(), model).first->second, model, 0);
-      }
+  const std::shared_ptr<const ModelList> own = catalog_.model_list();
+  request.set_list_models(own->digest.bytes());
+  ask(std::move(request), [this, own, done = std::move(done)](const Replies& replies) {
+    if (replies.empty()) {
+      done(std::nullopt);
+      return;
     }
-    const auto records = merged | std::views::values;
+    RankedModels models = std::ranges::all_of(replies | std::views::values, &Reply::has_same_models)
+                              ? own->order
+                              : order_models(merged_models(replies, *own), 0);
     const auto clock = context_.runtime.wall_time().time_since_epoch() / std::chrono::microseconds(1);
-    done(replies.empty() ? std::nullopt : std::optional(order_models({records.begin(), records.end()}, clock)));
+    models.next_rank = std::max<std::uint64_t>(models.next_rank, clock);
+    done(std::move(models));
   });
 }
 

@@ -55,7 +55,7 @@ void Server::serve(std::uint32_t from, const Request& request, const std::vector
   } else if (request.has_raise_position()) {
     raise_position(request.raise_position(), respond);
   } else if (request.has_list_models()) {
-    list_models(respond);
+    list_models(request.list_models(), respond);
   } else if (request.has_refusals()) {
     list_refusals(request.refusals(), respond);
   }
@@ -121,10 +121,12 @@ void Server::raise_position(std::uint64_t known, const Respond& respond) {
   }
 }
 
-void Server::list_models(const Respond& respond) const {
+void Server::list_models(const std::string& askers_digest, const Respond& respond) const {
   Reply reply = with_verdict(Reply::YES);
-  for (Record& model : catalog_.models()) {
-    *reply.add_records() = std::move(model);
+  if (const auto own = catalog_.model_list(); own->digest.bytes() == askers_digest) {
+    reply.set_has_same_models(true);
+  } else {
+    reply.mutable_records()->Add(own->records.begin(), own->records.end());
   }
   respond(std::move(reply));
 }

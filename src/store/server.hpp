@@ -31,7 +31,7 @@ class Server {
   void write(std::uint32_t from, const Record& proposal, const std::vector<Blob>& blobs, const Respond& respond);
   void accept(std::uint32_t from, const Record& proposal, const std::vector<Blob>& blobs, const Respond& respond);
   void raise_position(std::uint64_t known, const Respond& respond);
-  void list_models(const Respond& respond) const;
+  void list_models(const std::string& askers_digest, const Respond& respond) const;
   void list_refusals(const Request::Names& asked, const Respond& respond) const;
   void pull(const Request::Pull& pull, const Respond& respond);
   void get(const Digest& digest, const Respond& respond);

@@ -38,8 +38,8 @@ auto place(const center::StudyOrder& order) {
 }  // namespace
 
 Jobs::Job* Jobs::job_of(StudyId id) {
-  const auto found = std::ranges::find(jobs_, id, [](const Job& job) { return job.study.id(); });
-  return found == jobs_.end() ? nullptr : &*found;
+  const auto found = by_id_.find(id);
+  return found == by_id_.end() ? nullptr : found->second;
 }
 
 Study Jobs::study(StudyId id) {
@@ -74,6 +74,7 @@ Jobs::Job& Jobs::add(const center::StudyOrder& order) {
   Job& job = *jobs_.insert(
       next, Job{.study = {dated(order)}, .deadline = runtime_.now() + bounded_deadline(order.deadline_ms())});
   job.heard_at = runtime_.now();
+  by_id_[job.study.id()] = &job;
   if (ends_.is_written(job.study.id())) {
     job.end_written_at = runtime_.now();
   }
@@ -588,6 +589,7 @@ void Jobs::finish(Job& job, EndTag chosen, Outcome outcome) {
     host_.outbox.count(job.study.is_done() ? "study_done" : "study_failed");
   } else {
     host_.outbox.count("study_gone");
+    by_id_.erase(job.study.id());
     jobs_.remove_if([&job](const Job& each) { return &each == &job; });
   }
 }
@@ -602,6 +604,7 @@ void Jobs::forget_oldest() {
       bytes += outcome->ByteSizeLong() + next->study.order->changes().size();
       if (is_over) {
         forgotten_up_to_rank_ = std::max(forgotten_up_to_rank_, rank_of(*next->study.order));
+        by_id_.erase(next->study.id());
         next = jobs_.erase(next);
       }
     }

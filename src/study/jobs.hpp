@@ -139,6 +139,7 @@ class Jobs {
   FindParticipant participant_;
   std::uint64_t forgotten_up_to_rank_ = 0;
   std::list<Job> jobs_;  ///< Oldest first.
+  std::map<StudyId, Job*> by_id_;
   Scope scope_{runtime_};
 };
 

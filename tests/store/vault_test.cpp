@@ -72,6 +72,33 @@ TEST_P(StoreOfAnySize, ModelsAreListedAsTheyWereLastAdded) {
   EXPECT_EQ(center.replica(last).models, std::set(added.begin(), added.end()));
 }
 
+TEST_P(StoreOfAnySize, SiblingsSendTheirModelsOnlyIfTheAskerHasOthers) {
+  std::vector<Digest> added;
+  for (std::uint32_t model = 0; model < 6; ++model) {
+    added.push_back(blob_of("model", model).digest);
+    ASSERT_EQ(center.add_model(0, blob_of("model", model)), Saved::yes);
+    EXPECT_THAT(center.list_models(last), Optional(added));
+  }
+  center.world.run_for(5s);
+  int records = 0;
+  center.network.drop_if([&](ReplicaId, ReplicaId, const center::StoreMessage& message) {
+    records += message.reply().has_cursor() ? 0 : message.reply().records_size();
+    return false;
+  });
+  EXPECT_THAT(center.list_models(0), Optional(added));
+  EXPECT_EQ(records, 0);
+  if (center.size() < 3) {
+    return;
+  }
+  // The last replica learns nothing of the next model, except by asking for the list.
+  center.network.drop_if([&](ReplicaId, ReplicaId to, const center::StoreMessage& message) {
+    return to.index == last && (message.request().has_write() || message.reply().has_cursor());
+  });
+  added.push_back(blob_of("model", 6).digest);
+  ASSERT_EQ(center.add_model(0, blob_of("model", 6)), Saved::yes);
+  EXPECT_THAT(center.list_models(last), Optional(added));
+}
+
 TEST_P(StoreOfAnySize, AnUnchangedReadPositionNeedsNoWrite) {
   EXPECT_THAT(center.read_position(0, 5), Optional(5));
   restart_all();
