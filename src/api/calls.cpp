@@ -2,10 +2,12 @@
 
 #include <fmt/format.h>
 
+#include "api/connection_table.hpp"
 #include "api/constraints/desk.hpp"
 #include "api/json_writer.hpp"
 #include "api/render_solution.hpp"
 #include "api/verdicts.hpp"
+#include "node/runtime/limits.hpp"
 #include "node/service/unready_reason.hpp"
 
 namespace tieline::api {
@@ -19,7 +21,9 @@ constexpr std::size_t spare_reads = 2;
 Calls::Queues::Queues(const Server::Context& context)
     : reader_tasks(std::make_shared<ReadQueue>(context.runtime, 1)),
       computed_reads(std::make_shared<ReadQueue>(context.runtime, context.config.threads + spare_reads)),
-      large_models(std::make_shared<ReadQueue>(context.runtime, 1)) {}
+      large_models(std::make_shared<ReadQueue>(context.runtime, 1)),
+      room(std::make_shared<ReadRoom>(context.service, context.runtime, context.config.threads + spare_reads,
+                                      std::min(most_held_bytes, node::available_bytes() / 4))) {}
 
 Calls::Calls(const Server::Context& context, const Queues& queues)
     : service_(context.service),
@@ -35,8 +39,10 @@ Calls::Calls(const Server::Context& context, const Queues& queues)
       reader_tasks_(queues.reader_tasks),
       computed_reads_(queues.computed_reads),
       large_models_(queues.large_models),
+      room_(queues.room),
       solutions_(runtime_, 3),
       areas_(runtime_, 1),
+      chosen_areas_(runtime_, 1),
       live_lists_(runtime_, 3),
       desk_(context.replica != nullptr ? Desk::start(*context.replica, service_, *context.studies) : nullptr) {}
 
@@ -63,6 +69,15 @@ void compute_in_turn(const std::weak_ptr<ReadQueue>& reads, node::Wanted wanted,
       finished();
     });
   });
+}
+
+void Calls::compute_part(const node::Solution& solution, node::Wanted wanted, node::Answered<Text> done,
+                         ReadRoom::Compute<Text> compute) {
+  const SnapshotId snapshot{solution.record.snapshot()};
+  compute_in_turn(computed_reads_, std::move(wanted), std::move(done),
+                  [room = room_, snapshot, compute = std::move(compute)](node::Answered<Text> computed) {
+                    within_memory<Text>(room, snapshot, std::move(computed), compute);
+                  });
 }
 
 void Calls::health(Request& request, const Respond& respond) {

@@ -8,6 +8,7 @@
 #include "api/http.hpp"
 #include "api/json_writer.hpp"
 #include "api/read_queue.hpp"
+#include "api/read_room.hpp"
 #include "api/render_status.hpp"
 #include "api/server.hpp"
 #include "node/service/answers.hpp"
@@ -54,6 +55,7 @@ class Calls : public std::enable_shared_from_this<Calls> {
     std::shared_ptr<ReadQueue> reader_tasks;
     std::shared_ptr<ReadQueue> computed_reads;
     std::shared_ptr<ReadQueue> large_models;
+    std::shared_ptr<ReadRoom> room;
   };
 
   Calls(const Server::Context& context, const Queues& queues);
@@ -102,13 +104,16 @@ class Calls : public std::enable_shared_from_this<Calls> {
 
   /// `render(solution, done)` gives the members that follow the age in the answer, up to its closing brace.
   void read(const Request& request, const Respond& respond, Render render);
+  /// As `compute_in_turn`, for a read of this center's part of the solution.
+  void compute_part(const node::Solution& solution, node::Wanted wanted, node::Answered<Text> done,
+                    ReadRoom::Compute<Text> compute);
   Response event_piece(std::string text, const Stream& stream);
   /// Answers with the next events, or with a comment once it is `heartbeat_at`.
   void await_events(const Stream& stream, Instant heartbeat_at, const Respond& respond);
   /// The estimates that the live list has shown since `turn`, which it moves on.
   std::string estimate_events(std::uint64_t& turn) const;
   /// Of the first `snapshots`: as many as a short time allows, and one at least. One that cannot be read within
-  /// `patience` is null.
+  /// `patience` is null. The wait for other reads' memory does not count.
   void summaries(std::vector<SnapshotId> snapshots, Duration patience,
                  std::function<void(std::vector<std::shared_ptr<const AlarmSummary>>)> done);
   /// If those of `newest` take long, it gives the last that were made.
@@ -131,13 +136,16 @@ class Calls : public std::enable_shared_from_this<Calls> {
   std::weak_ptr<ReadQueue> reader_tasks_;
   std::weak_ptr<ReadQueue> computed_reads_;
   std::weak_ptr<ReadQueue> large_models_;
+  std::weak_ptr<ReadRoom> room_;
   node::AnswerCache<Digest, std::string> solutions_;
-  node::AnswerCache<Digest, std::string> areas_;
+  /// By solution and choice. Everyone reads the whole base case, so other choices must not evict that.
+  node::AnswerCache<std::pair<Digest, std::string>, std::string> areas_;
+  node::AnswerCache<std::pair<Digest, std::string>, std::string> chosen_areas_;
   node::AnswerCache<std::pair<Digest, std::uint64_t>, std::string> live_lists_;
   std::shared_ptr<Desk> desk_;
   std::string constraint_metrics_;
   Instant constraint_metrics_until_;
-  std::shared_ptr<History> history_ = std::make_shared<History>(service_, runtime_, identity_.membership);
+  std::shared_ptr<History> history_ = std::make_shared<History>(service_, runtime_, identity_.membership, room_);
 };
 
 }  // namespace tieline::api

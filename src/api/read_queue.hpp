@@ -17,20 +17,24 @@ class ReadQueue : public std::enable_shared_from_this<ReadQueue> {
   /// It calls `finished` once, at any time.
   using Read = std::function<void(Task finished)>;
 
-  ReadQueue(Runtime& runtime, std::size_t most_running) : runtime_(runtime), free_places_(most_running) {}
+  ReadQueue(Runtime& runtime, std::size_t places) : runtime_(runtime), places_(places) {}
 
-  void add(node::Wanted wanted, Read read);
+  /// One that takes more `places` than there are runs alone.
+  void add(node::Wanted wanted, Read read, std::size_t places = 1);
+  [[nodiscard]] bool has_waiting() const { return !waiting_.empty(); }
 
  private:
   struct Entry {
     node::Wanted wanted;
     Read read;
+    std::size_t places = 0;
   };
 
   void start_next();
 
   Runtime& runtime_;
-  std::size_t free_places_;
+  std::size_t places_;
+  std::size_t taken_ = 0;
   std::deque<Entry> waiting_;
 };
 

@@ -98,8 +98,9 @@ class Router final : public Service {
         queues_(context),
         calls_(std::make_shared<Calls>(context, queues_)),
         charter_calls_(std::make_shared<CharterCalls>(context)),
-        study_calls_(context.studies != nullptr ? std::make_shared<StudyCalls>(context, queues_.computed_reads)
-                                                : nullptr),
+        study_calls_(context.studies != nullptr
+                         ? std::make_shared<StudyCalls>(context, queues_.computed_reads, queues_.room)
+                         : nullptr),
         access_calls_(context.access != nullptr ? std::make_shared<AccessCalls>(context) : nullptr),
         gate_(context.access != nullptr ? std::make_shared<WriteGate>(context) : nullptr),
         tokens_(context.tokens),

@@ -11,6 +11,16 @@ namespace {
 
 using SharedSolution = std::shared_ptr<const node::Solution>;
 
+/// Empty for the whole base case.
+std::string name_of(const AreaChoice& choice) {
+  if (!choice.outage && !choice.lists && choice.stage == Stage::instant) {
+    return "";
+  }
+  return fmt::format("{}/{}/{}/{}", choice.outage ? std::to_string(raw(*choice.outage)) : "", choice.last_state,
+                     static_cast<int>(choice.stage),
+                     choice.lists ? fmt::format("={}", fmt::join(*choice.lists, ",")) : "");
+}
+
 }  // namespace
 
 node::Refusal too_many_violations(std::size_t count) {
@@ -76,7 +86,7 @@ void Calls::area(Request& request, const Respond& respond) {
            done(std::move(*lack));
            return;
          }
-         const auto load = [self, solution, choice](const node::Answered<Text>& loaded) {
+         const auto build = [self, solution, choice](const node::Answered<Text>& loaded) {
            auto render = [self, solution, choice, loaded](const node::AreaRead& area) {
              if (area.report->unlisted_violations > 0 && choice.has("violations")) {
                loaded(too_many_violations(area.report->unlisted_violations));
@@ -90,17 +100,16 @@ void Calls::area(Request& request, const Respond& respond) {
            key&& choice.last_state ? self->service_.last_state(solution, *key, std::move(next))
                                    : self->service_.area(solution, key, std::move(next));
          };
-         // Everyone reads the whole base case; other choices seldom repeat.
-         if (choice.outage || choice.lists || choice.stage == Stage::settled) {
-           compute_in_turn(self->computed_reads_, wanted, std::move(done), load);
-         } else if (self->areas_.has(solution->digest)) {
-           self->areas_.get(solution->digest, load, std::move(done));
-         } else {
-           compute_in_turn(self->computed_reads_, wanted, std::move(done),
-                           [self, solution, load](node::Answered<Text> loaded) {
-                             self->areas_.get(solution->digest, load, std::move(loaded));
-                           });
-         }
+         const auto load = [self, solution, build](const node::Answered<Text>& loaded) {
+           within_memory<Text>(self->room_, SnapshotId{solution->record.snapshot()}, loaded, build);
+         };
+         const std::pair key(solution->digest, name_of(choice));
+         auto& answers = key.second.empty() ? self->areas_ : self->chosen_areas_;
+         const auto share_answer = [&answers, key, load](node::Answered<Text> loaded) {
+           answers.get(key, load, std::move(loaded));
+         };
+         answers.has(key) ? share_answer(std::move(done))
+                          : compute_in_turn(self->computed_reads_, wanted, std::move(done), share_answer);
        });
 }
 
@@ -113,17 +122,15 @@ void Calls::area_case(Request& request, const Respond& respond) {
            answer(std::move(*lack));
            return;
          }
-         compute_in_turn(self->computed_reads_, wanted, std::move(answer),
-                         [self, solution, choice](const node::Answered<Text>& done) {
-                           auto render = [self, solution, choice, done](const node::AreaRead& area) {
-                             auto work = [=] {
-                               return share(render_case(*solution, area, choice, self->identity_.membership));
-                             };
-                             node::compute_answer(self->runtime_, Urgency::read, std::move(work), done);
-                           };
-                           self->service_.area(solution, stored_key(choice.outage, choice.stage, solution->assessment),
-                                               node::then<node::AreaRead>(done, std::move(render)));
-                         });
+         self->compute_part(
+             *solution, wanted, std::move(answer), [self, solution, choice](const node::Answered<Text>& done) {
+               auto render = [self, solution, choice, done](const node::AreaRead& area) {
+                 auto work = [=] { return share(render_case(*solution, area, choice, self->identity_.membership)); };
+                 node::compute_answer(self->runtime_, Urgency::read, std::move(work), done);
+               };
+               self->service_.area(solution, stored_key(choice.outage, choice.stage, solution->assessment),
+                                   node::then<node::AreaRead>(done, std::move(render)));
+             });
        });
 }
 

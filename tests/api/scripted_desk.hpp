@@ -35,6 +35,7 @@ class ScriptedService : public node::ClientService {
   MOCK_METHOD(void, solution, (SnapshotId, bool, Answered<node::SolutionRead>), (override));
   MOCK_METHOD(void, list_solutions, (node::SolutionRange, Answered<std::vector<node::ListedSolution>>), (override));
   MOCK_METHOD(bool, has_expired, (SnapshotId), (const, override));
+  void bytes_to_read(SnapshotId /*solution*/, Answered<std::size_t> done) override { done(std::size_t{0}); }
   MOCK_METHOD(void, area,
               (std::shared_ptr<const node::Solution>, std::optional<solver::OutageKey>, Answered<node::AreaRead>),
               (override));

@@ -1,13 +1,16 @@
 """Reads that would need much memory."""
 
+import json
+import re
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
+from pathlib import Path
 
 from deployment import Deployment, synth, with_rows
 from open_bugs import promised
 
 from harness.browser import chromium
-from harness.replica import wait_until
+from harness.replica import at_once, wait_until
 
 MOST_BYTES = 192 << 20
 """Its three million violations take 45 MB as they are stored, and 140 MB for each copy that is parsed."""
@@ -25,6 +28,59 @@ def read_and_forget(replica, path):
         answer = connection.getresponse()
         while answer.read(2**20):
             pass
+        return answer.status
+
+
+def peak_bytes(replica):
+    return 1024 * int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{replica.pid}/status").read_text())[1])
+
+
+def chain_with_a_bypass(folder, buses, outages):
+    """Each outage takes out the bypass, and so overloads every line of the chain."""
+    bus = [f"{n} {3 if n == 1 else 1} {300 * (n == buses)} 0 0 0 1 1 0 220 1 1.2 0.8" for n in range(1, buses + 1)]
+    lines = [(1, buses, 0.02, 400), *((n, n + 1, 0.00005, 200) for n in range(1, buses))]
+    tables = {
+        "bus": bus,
+        "gen": ["1 300 0 999 -999 1 100 1 900 0"],
+        "branch": [f"{start} {end} 0 {x} 0 {rating} 0 0 0 0 1 -360 360" for start, end, x, rating in lines],
+    }
+    text = "".join(f"mpc.{name} = [\n" + ";\n".join(rows) + ";\n];\n" for name, rows in tables.items())
+    (folder / "snapshots").mkdir(parents=True)
+    (folder / "case.m").write_text(f"function mpc = chain\nmpc.version = '2';\nmpc.baseMVA = 100;\n{text}")
+    (folder / "snapshots/1.csv").write_text(f"table,element,field,value\nbus,{buses},pd,300\n")
+    listed = "".join(f"fault {n},branch,1\n" for n in range(outages))
+    (folder / "contingencies.csv").write_text(f"id,kind,element\n{listed}")
+    return folder
+
+
+def read_first_event(replica, last_event_id):
+    with closing(replica.connect()) as connection:
+        headers = {"Authorization": f"Bearer {replica.token}", "Last-Event-ID": last_event_id}
+        connection.request("GET", "/v1/events?alarms=true", headers=headers)
+        return json.loads(next(line for line in connection.getresponse() if line.startswith(b"data:"))[5:])
+
+
+def test_many_readers_of_long_lists_take_little_more_than_one(program, tmp_path):
+    study = chain_with_a_bypass(tmp_path / "study", buses=1001, outages=600)
+    federation = Deployment(program, study, tmp_path, "--replicas", 1, "--deadline", 300)
+    (replica,) = federation.replicas
+    replica.set("threads", 16)
+    solutions = range(1, 7)
+    with federation.running():
+        for snapshot in solutions:
+            federation.must_publish(snapshot)
+        federation.kill(replica)
+        federation.restart([replica])
+        assert read_and_forget(replica, "/v1/solutions/1/area?lists=violations") == 200
+        assert replica.get("/v1/solutions/2/alarms?limit=0")
+        most = 2 * peak_bytes(replica)
+
+        same = ["/v1/solutions/latest/area?lists=violations"] * 24
+        assert set(at_once(same, lambda path: read_and_forget(replica, path))) == {200}
+        others = [f"/v1/solutions/{each}/{call}" for each in solutions for call in ("area?lists=violations", "alarms")]
+        assert set(at_once(others, lambda path: read_and_forget(replica, path))) == {200}
+        assert read_first_event(replica, "0")["alarms"]
+        assert peak_bytes(replica) < most
 
 
 def test_a_solution_with_millions_of_violations_is_read_in_bounded_memory(program, tmp_path):

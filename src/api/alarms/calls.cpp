@@ -90,6 +90,23 @@ struct Gathering : std::enable_shared_from_this<Gathering<Value>> {
   Values values;
 };
 
+/// Answers with null, unless the answer has come. A wait for the room does not count, nor does the span in which it
+/// ends.
+void give_up_after(Runtime& runtime, Duration patience, const std::weak_ptr<ReadRoom>& room,
+                   const std::shared_ptr<node::Answered<Shared<AlarmSummary>>>& unanswered, bool was_full) {
+  runtime.after(patience, [&runtime, patience, room, unanswered, was_full] {
+    const auto held = room.lock();
+    if (!*unanswered || !held) {
+      return;
+    }
+    if (was_full || held->is_full()) {
+      give_up_after(runtime, patience, room, unanswered, held->is_full());
+    } else {
+      std::exchange(*unanswered, nullptr)(Shared<AlarmSummary>());
+    }
+  });
+}
+
 struct TrendChoice {
   grid::Table table{};
   std::string element;
@@ -134,7 +151,7 @@ void Calls::alarms(Request& request, const Respond& respond) {
   const std::optional<std::string> given = request.query.text("since");
   const auto since = given ? std::optional(parse_snapshot_id(*given)) : std::nullopt;
   read(request, respond, [=, self = shared_from_this(), wanted = request.wanted](const auto& solution, auto answer) {
-    compute_in_turn(self->computed_reads_, wanted, std::move(answer), [=](const node::Answered<Text>& done) {
+    self->compute_part(*solution, wanted, std::move(answer), [=](const node::Answered<Text>& done) {
       auto render = [=](const Shared<Comparison>& comparison) {
         auto work = [=] { return share(render_alarms(*comparison, choice, self->identity_.membership)); };
         node::compute_answer(self->runtime_, Urgency::read, std::move(work), done);
@@ -147,7 +164,7 @@ void Calls::alarms(Request& request, const Respond& respond) {
 void Calls::causes(Request& request, const Respond& respond) {
   const CauseChoice choice = read_cause_choice(request.query, identity_.membership);
   read(request, respond, [=, self = shared_from_this(), wanted = request.wanted](const auto& solution, auto answer) {
-    compute_in_turn(self->computed_reads_, wanted, std::move(answer), [=](const node::Answered<Text>& done) {
+    self->compute_part(*solution, wanted, std::move(answer), [=](const node::Answered<Text>& done) {
       auto render = [=](const Shared<Findings>& findings) {
         if (findings->report().unlisted_violations > 0) {
           done(too_many_violations(findings->report().unlisted_violations));
@@ -164,10 +181,13 @@ void Calls::causes(Request& request, const Respond& respond) {
 void Calls::summaries(std::vector<SnapshotId> snapshots, Duration patience,
                       std::function<void(std::vector<Shared<AlarmSummary>>)> done) {
   const auto load = [self = shared_from_this(), patience](SnapshotId snapshot, const auto& loaded) {
-    using Answer = node::Answer<Shared<AlarmSummary>>;
-    self->history_->summary(
-        snapshot, node::or_nothing_after<Answer>(self->runtime_, patience,
-                                                 [loaded](const auto& answer) { loaded(answer.value_or(Answer())); }));
+    const auto unanswered = std::make_shared<node::Answered<Shared<AlarmSummary>>>(loaded);
+    give_up_after(self->runtime_, patience, self->room_, unanswered, false);
+    self->history_->summary(snapshot, [unanswered](const node::Answer<Shared<AlarmSummary>>& answer) {
+      if (*unanswered) {
+        std::exchange(*unanswered, nullptr)(answer);
+      }
+    });
   };
   Gathering<AlarmSummary>::start(runtime_, std::move(snapshots), load, std::move(done));
 }

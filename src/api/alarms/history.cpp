@@ -23,10 +23,11 @@ node::Refusal expiry_of(SnapshotId snapshot) {
 
 }  // namespace
 
-History::History(node::ClientService& service, Runtime& runtime, Membership membership)
+History::History(node::ClientService& service, Runtime& runtime, Membership membership, std::weak_ptr<ReadRoom> room)
     : service_(service),
       runtime_(runtime),
       membership_(std::move(membership)),
+      room_(std::move(room)),
       findings_(runtime, 3),
       recent_summaries_(runtime, 1) {}
 
@@ -97,18 +98,23 @@ void History::summary(SnapshotId snapshot, const node::Answered<Shared<AlarmSumm
     done(kept->second);
     return;
   }
-  const auto load = [&, self = shared_from_this()](const node::Answered<Shared<AlarmSummary>>& loaded) {
-    const auto finish = [self, loaded](const Shared<Comparison>& comparison) {
-      const auto summary = std::make_shared<const AlarmSummary>(comparison->summary);
-      self->keep(summary);
-      loaded(summary);
-    };
-    service_.solution(snapshot, true, then<node::SolutionRead>(loaded, [self, loaded, finish](const auto& read) {
-                        self->comparison(read.solution, std::nullopt, Stage::instant,
-                                         then<Shared<Comparison>>(loaded, finish));
-                      }));
+  const auto load = [&](const node::Answered<Shared<AlarmSummary>>& loaded) {
+    within_memory<Shared<AlarmSummary>>(room_, snapshot, loaded,
+                                        std::bind_front(&History::make_summary, shared_from_this(), snapshot));
   };
   is_outdated ? load(done) : recent_summaries_.get(snapshot, load, done);
+}
+
+void History::make_summary(SnapshotId snapshot, const node::Answered<Shared<AlarmSummary>>& done) {
+  const auto finish = [self = shared_from_this(), done](const Shared<Comparison>& comparison) {
+    const auto summary = std::make_shared<const AlarmSummary>(comparison->summary);
+    self->keep(summary);
+    done(summary);
+  };
+  service_.solution(
+      snapshot, true, then<node::SolutionRead>(done, [self = shared_from_this(), done, finish](const auto& read) {
+        self->comparison(read.solution, std::nullopt, Stage::instant, then<Shared<Comparison>>(done, finish));
+      }));
 }
 
 void History::count_up_to(SnapshotId newest, const Task& done) {
@@ -139,6 +145,11 @@ void History::profile(SnapshotId snapshot, const node::Answered<Shared<Profile>>
     done(kept->second);
     return;
   }
+  within_memory<Shared<Profile>>(room_, snapshot, done,
+                                 std::bind_front(&History::make_profile, shared_from_this(), snapshot));
+}
+
+void History::make_profile(SnapshotId snapshot, const node::Answered<Shared<Profile>>& done) {
   auto reduce = [self = shared_from_this(), snapshot, done](const Shared<Findings>& findings) {
     std::erase_if(self->models_, [](const auto& entry) { return entry.second.expired(); });
     const Shared<grid::Grid> model = self->models_[findings->model_digest()].lock();

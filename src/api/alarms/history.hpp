@@ -6,6 +6,7 @@
 
 #include "api/alarms/comparison.hpp"
 #include "api/alarms/profile.hpp"
+#include "api/read_room.hpp"
 #include "node/service/answers.hpp"
 
 namespace tieline::api {
@@ -17,14 +18,15 @@ class History : public std::enable_shared_from_this<History> {
   template <typename Value>
   using Shared = std::shared_ptr<const Value>;
 
-  History(node::ClientService& service, Runtime& runtime, Membership membership);
+  History(node::ClientService& service, Runtime& runtime, Membership membership, std::weak_ptr<ReadRoom> room);
 
   void findings(const Shared<node::Solution>& solution, Stage stage, node::Answered<Shared<Findings>> done);
   /// With the solution `since`, or else with the one before, if that can be read.
   void comparison(const Shared<node::Solution>& solution, std::optional<SnapshotId> since, Stage stage,
                   const node::Answered<Shared<Comparison>>& done);
 
-  /// These two are of the instant stage, and of a solution that the caller knows may be shown.
+  /// These two are of the instant stage, and of a solution that the caller knows may be shown. They wait for room
+  /// by themselves, while the callers of the two above must have it.
   void summary(SnapshotId snapshot, const node::Answered<Shared<AlarmSummary>>& done);
   void profile(SnapshotId snapshot, const node::Answered<Shared<Profile>>& done);
 
@@ -38,6 +40,8 @@ class History : public std::enable_shared_from_this<History> {
   void findings_of(SnapshotId snapshot, Stage stage, const node::Answered<Shared<Findings>>& done);
   /// Gives null if there is none, or if a replica that still serves cannot read it.
   void findings_before(SnapshotId snapshot, Stage stage, const node::Answered<Shared<Findings>>& done);
+  void make_summary(SnapshotId snapshot, const node::Answered<Shared<AlarmSummary>>& done);
+  void make_profile(SnapshotId snapshot, const node::Answered<Shared<Profile>>& done);
   void count_back(SnapshotId snapshot, std::optional<SnapshotId> counted, int most, const Task& done);
   void keep(const Shared<AlarmSummary>& summary);
   void keep(SnapshotId snapshot, const Shared<Profile>& profile);
@@ -45,6 +49,7 @@ class History : public std::enable_shared_from_this<History> {
   node::ClientService& service_;
   Runtime& runtime_;
   Membership membership_;
+  std::weak_ptr<ReadRoom> room_;
   node::AnswerCache<std::pair<Digest, Stage>, Findings> findings_;
   node::AnswerCache<SnapshotId, AlarmSummary> recent_summaries_;
   std::map<SnapshotId, Shared<AlarmSummary>> summaries_;  ///< Those that were compared with the solution before.

@@ -38,7 +38,7 @@ void Calls::constraints(Request& request, const Respond& respond) {
       answer(std::move(*lack));
       return;
     }
-    compute_in_turn(self->computed_reads_, wanted, std::move(answer), [=](const node::Answered<Text>& done) {
+    self->compute_part(*solution, wanted, std::move(answer), [=](const node::Answered<Text>& done) {
       auto render = [=](const std::shared_ptr<const Constraints>& found) {
         auto work = [=] { return share(render_constraints(*found, limit, self->identity_.membership)); };
         node::compute_answer(self->runtime_, Urgency::read, std::move(work), done);

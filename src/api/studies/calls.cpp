@@ -11,6 +11,7 @@
 #include "api/studies/relief.hpp"
 #include "api/studies/render.hpp"
 #include "api/studies/request.hpp"
+#include "node/service/area_read.hpp"
 
 namespace tieline::api {
 namespace {
@@ -41,14 +42,16 @@ node::Answered<std::uint64_t> tell_rank(const Respond& respond) {
 
 }  // namespace
 
-StudyCalls::StudyCalls(const Server::Context& context, std::weak_ptr<ReadQueue> computed_reads)
+StudyCalls::StudyCalls(const Server::Context& context, std::weak_ptr<ReadQueue> computed_reads,
+                       std::weak_ptr<ReadRoom> room)
     : studies_(*context.studies),
       service_(context.service),
       runtime_(context.runtime),
       center_(context.config.self.center),
       center_key_(context.config.center_key),
       membership_(context.config.federation.membership),
-      computed_reads_(std::move(computed_reads)) {}
+      computed_reads_(std::move(computed_reads)),
+      room_(std::move(room)) {}
 
 void StudyCalls::start(Request& request, const Respond& respond) {
   auto answer = [self = shared_from_this(), respond](const study::Study& study) {
@@ -121,8 +124,10 @@ void StudyCalls::read(const Request& request, const Respond& respond, const Rend
       respond({.start = fmt::format("{{{},", json.take()), .rest = std::move(members)});
     });
     compute_in_turn(self->computed_reads_, wanted, answer, [self, study, render](const node::Answered<Text>& done) {
-      self->studies_.result(
-          study, node::then<SharedResult>(done, [render, done](const SharedResult& result) { render(result, done); }));
+      self->studies_.result(study, node::then<SharedResult>(done, [self, render, done](const SharedResult& result) {
+                              within_memory<Text>(self->room_, node::bytes_to_read(*result->solver, result->results),
+                                                  done, std::bind_front(render, result));
+                            }));
     });
   };
   const auto found = [self = shared_from_this(), respond, in_turn](const study::Study& study) {

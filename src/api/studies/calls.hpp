@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "api/http.hpp"
-#include "api/read_queue.hpp"
+#include "api/read_room.hpp"
 #include "api/server.hpp"
 
 namespace tieline::node {
@@ -16,7 +16,7 @@ namespace tieline::api {
 /// As Calls, for studies.
 class StudyCalls : public std::enable_shared_from_this<StudyCalls> {
  public:
-  StudyCalls(const Server::Context& context, std::weak_ptr<ReadQueue> computed_reads);
+  StudyCalls(const Server::Context& context, std::weak_ptr<ReadQueue> computed_reads, std::weak_ptr<ReadRoom> room);
 
   void start(Request& request, const Respond& respond);
   void list(Request& request, const Respond& respond);
@@ -49,6 +49,7 @@ class StudyCalls : public std::enable_shared_from_this<StudyCalls> {
   std::string center_key_;
   Membership membership_;
   std::weak_ptr<ReadQueue> computed_reads_;
+  std::weak_ptr<ReadRoom> room_;
 };
 
 }  // namespace tieline::api

@@ -131,6 +131,13 @@ void Archive::find_jumps(const SharedSolution& solution, const std::function<voi
                  {.before = SnapshotId{solution->record.snapshot()}}, load);
 }
 
+void Archive::part_of(const SharedSolution& solution, Answered<SharedPart> done) {
+  const auto load = [&](const Answered<SharedPart>& loaded) {
+    find_jumps(solution, [=, this](std::vector<Jump> jumps) { load_part(solution, std::move(jumps), loaded); });
+  };
+  parts_.get(SnapshotId{solution->record.snapshot()}, load, std::move(done));
+}
+
 void Archive::load_part(const SharedSolution& solution, std::vector<Jump> jumps, const Answered<SharedPart>& done) {
   const peer::Published& record = solution->record;
   const auto own = std::ranges::find(record.areas(), raw(context_.self.center), &peer::SealedArea::center);
@@ -220,10 +227,14 @@ void Archive::area(const std::shared_ptr<const Solution>& solution, std::optiona
     };
     compute_answer(context_.runtime, Urgency::read, std::move(rebuild), done);
   };
-  const auto load = [&](const Answered<SharedPart>& loaded) {
-    find_jumps(solution, [=, this](std::vector<Jump> jumps) { load_part(solution, std::move(jumps), loaded); });
-  };
-  parts_.get(snapshot, load, then<SharedPart>(done, std::move(report)));
+  part_of(solution, then<SharedPart>(done, std::move(report)));
+}
+
+void Archive::bytes_to_read(const ledger::Entry& entry, const Answered<std::size_t>& done) {
+  const auto tell = [done](const SharedPart& part) { done(node::bytes_to_read(*part->solver, part->results)); };
+  solution(entry, then<SharedSolution>(done, [this, done, tell](const SharedSolution& solution) {
+             part_of(solution, then<SharedPart>(done, tell));
+           }));
 }
 
 }  // namespace tieline::node

@@ -25,6 +25,8 @@ class Archive {
   /// An outage whose verdict is not the `expected` one is refused, so that no caller takes one state for the other.
   void area(const std::shared_ptr<const Solution>& solution, std::optional<solver::OutageKey> outage,
             peer::Reason expected, const Answered<AreaRead>& done);
+  /// As in ClientService.
+  void bytes_to_read(const ledger::Entry& entry, const Answered<std::size_t>& done);
 
  private:
   using SharedSolution = std::shared_ptr<const Solution>;
@@ -53,6 +55,7 @@ class Archive {
   void fetch_roster(const Blob& assessment, const Subject& what, const Answered<Blob>& done);
   [[nodiscard]] bool is_newest(const Solution& solution) const;
   void find_jumps(const SharedSolution& solution, const std::function<void(std::vector<Jump>)>& done);
+  void part_of(const SharedSolution& solution, Answered<SharedPart> done);
   void load_part(const SharedSolution& solution, std::vector<Jump> jumps, const Answered<SharedPart>& done);
   void load_results(const peer::SealedArea& area, const Subject& what, std::shared_ptr<Part> part,
                     const Answered<SharedPart>& done);

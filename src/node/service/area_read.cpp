@@ -47,6 +47,19 @@ Answer<OutagePlace> locate(solver::OutageKey outage, peer::Reason expected, cons
   return OutagePlace{static_cast<int>(found - outages.begin()), is_settled};
 }
 
+std::size_t bytes_to_read(const solver::AreaSolver& solver, const center::AreaResults& results) {
+  constexpr std::size_t bytes_per_element = 1000;
+  constexpr std::size_t bytes_per_violation = 500;
+  constexpr std::size_t stored_bytes_per_violation = 14;
+  std::size_t stored_bytes = 0;
+  for (const std::string& findings : results.findings()) {
+    stored_bytes += findings.size();
+  }
+  const grid::Grid& grid = solver.model().grid;
+  return bytes_per_element * (grid.buses.size() + grid.branches.size()) +
+         bytes_per_violation * std::min(stored_bytes / stored_bytes_per_violation, most_listed_violations);
+}
+
 AreaRead read_base_case(const AreaSource& source) {
   return {source.solver,
           std::make_shared<const solver::AreaReport>(

@@ -26,6 +26,9 @@ struct OutagePlace {
 Answer<OutagePlace> locate(solver::OutageKey outage, peer::Reason expected, const peer::Assessment& assessment,
                            std::string_view subject);
 
+/// About the most that a read of these results takes: its report, and its text while that is written.
+std::size_t bytes_to_read(const solver::AreaSolver& solver, const center::AreaResults& results);
+
 /// These two are for computing threads.
 AreaRead read_base_case(const AreaSource& source);
 AreaRead read_outage(const AreaSource& source, const peer::Assessment& assessment, const solver::StateIndex& states,

@@ -292,6 +292,14 @@ class ReplicaService final : public ClientService {
 
   [[nodiscard]] bool has_expired(SnapshotId solution) const override { return context_.store.has_expired(solution); }
 
+  void bytes_to_read(SnapshotId solution, Answered<std::size_t> done) override {
+    if (!readable(done)) {
+      return;
+    }
+    const std::optional<ledger::Entry> entry = context_.ledger.outcome(solution);
+    entry && entry->record.has_published() ? archive_.bytes_to_read(*entry, done) : done(std::size_t{0});
+  }
+
   void area(std::shared_ptr<const Solution> solution, std::optional<solver::OutageKey> outage,
             Answered<AreaRead> done) override {
     if (readable(done)) {

@@ -308,6 +308,8 @@ class ClientService {
   /// Newest first, back to when this center joined. Some may have expired.
   virtual void list_solutions(SolutionRange range, Answered<std::vector<ListedSolution>> done) = 0;
   [[nodiscard]] virtual bool has_expired(SnapshotId solution) const = 0;
+  /// About the most that a read of this center's part takes, with its text.
+  virtual void bytes_to_read(SnapshotId solution, Answered<std::size_t> done) = 0;
   /// This center's base case, or its state after any center's outage.
   virtual void area(std::shared_ptr<const Solution> solution, std::optional<solver::OutageKey> outage,
                     Answered<AreaRead> done) = 0;
