@@ -17,6 +17,7 @@ PUBLIC_OUTAGE_FIELDS = {
     "reason",
     "margin",
     "unstudied",
+    "hurried",
     "connected",
     "islanding",
     "max_tie_mismatch_pu",

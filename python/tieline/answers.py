@@ -13,7 +13,8 @@ COLUMNS = {
     "areas": "center model_version measured_at partial",
     "tie_flows": "id from_center to_center p_from_mw q_from_mvar p_to_mw q_to_mvar mismatch_pu from_closed to_closed "
     "energised base_limit_mva outage_limit_mva unsolved",
-    "outages": "key center status reason margin unstudied islanding max_tie_mismatch_pu overloaded_ties connected",
+    "outages": "key center status reason margin unstudied islanding max_tie_mismatch_pu overloaded_ties connected "
+    "hurried",
     "buses": "bus vm_pu va_deg name label voltage_level substation",
     "generators": "element p_mw q_mvar name label",
     "branches": f"element p_from_mw q_from_mvar p_to_mw q_to_mvar {_BRANCH} limit unit loading_percent",
@@ -23,7 +24,7 @@ COLUMNS = {
     "violations": f"contingency center kind element value base_value limit standing unit {_BRANCH} "
     "end limit_name limit_duration_s allowed_s limit_element limit_label voltage_level substation",
     "losses": "contingency center lost_load_mw dark_buses lost_generation_mw",
-    "no_solution": "contingency center reason margin unstudied",
+    "no_solution": "contingency center reason margin unstudied hurried",
     "unconnected": "contingency center",
     "devices": "kind element position base_position status value low high unit name label",
     "moves": "contingency center kind element position base_position hunting name label",

@@ -94,6 +94,7 @@ void write_counts(JsonWriter& json, const peer::Assessment& assessment, Provenan
       .field("unconnected", unconnected_count(assessment))
       .field("islanding", count({.islanding = true}))
       .field("overloading", count({.overloading = true}))
+      .field("hurried", std::ranges::count_if(assessment.outages(), &peer::OutageResult::hurried))
       .field("unstudied", std::ranges::count_if(assessment.outages(),
                                                 [](const auto& outage) { return unstudied_name(outage).has_value(); }));
   for (const peer::Reason reason : verdicts) {
@@ -107,6 +108,7 @@ void write_result(JsonWriter& json, const peer::OutageResult& outage, Provenance
       .field("reason", reason_name(outage.no_solution()))
       .field("margin", margin_of(outage))
       .field("unstudied", unstudied_name(outage))
+      .field("hurried", outage.hurried())
       .field("connected", connected_of(outage))
       .field("islanding", if_solved(outage.islanding()))
       .field("max_tie_mismatch_pu", if_solved(outage.max_tie_mismatch_pu()))

@@ -53,7 +53,7 @@ const std::map<std::string, Columns>& tables() {
                       "from_bus",         "to_bus",    "from_name",     "to_name",     "end",           "limit_name",
                       "limit_duration_s", "allowed_s", "limit_element", "limit_label", "voltage_level", "substation"}},
       {"losses", {"contingency", "name", "center", "lost_load_mw", "dark_buses", "lost_generation_mw"}},
-      {"no_solution", {"contingency", "name", "center", "reason", "margin", "unstudied"}},
+      {"no_solution", {"contingency", "name", "center", "reason", "margin", "unstudied", "hurried"}},
       {"devices",
        {"kind", "element", "position", "base_position", "status", "value", "low", "high", "unit", "name", "label"}},
       {"moves",

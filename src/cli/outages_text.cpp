@@ -24,7 +24,7 @@ void print_unsolved(const Json& area, const Names& names, std::size_t rows) {
       buses.push_back(with_name(weak, "bus"));
     }
     table.add({outage_text(entry.at("contingency"), entry.at("center"), names),
-               entry.at("unstudied").is_null() ? text_of(entry.at("reason")) : verdict_text(entry),
+               entry.at("margin").is_null() ? verdict_text(entry) : text_of(entry.at("reason")),
                fixed(entry.at("margin"), 2), fmt::format("{}", fmt::join(buses, ", "))});
   }
   table.print("Outages without a solution, the smallest margin first", rows);
@@ -57,6 +57,9 @@ void print_losses(const Json& area, const Names& names, std::size_t rows) {
 std::string verdict_text(const Json& outage) {
   if (const Json& unstudied = outage.at("unstudied"); !unstudied.is_null()) {
     return unstudied == "de_energised" ? "not studied, in a dark part" : "not studied, in an island with no solution";
+  }
+  if (outage.value("hurried", false)) {
+    return "undetermined, out of time";
   }
   const Json& margin = outage.at("margin");
   return text_of(outage.at("reason")) + (margin.is_null() ? "" : ", margin " + fixed(margin, 2));

@@ -14,6 +14,7 @@
 #include "node/runtime/limits.hpp"
 #include "node/settings/layout.hpp"
 #include "round/solve_host.hpp"
+#include "solver/continuation/kept_reduction.hpp"
 #include "store/disk/backup.hpp"
 
 namespace tieline::node {
@@ -117,6 +118,7 @@ Node::Node(NodeConfig config, store::RowsFailed rows_failed)
   replica_.rounds().host().spare_bytes = [this](double shares) {
     return static_cast<double>(available_bytes()) * std::min(1.0, shares / config_.replicas_on_host);
   };
+  solver::limit_kept_reductions(available_bytes() / config_.replicas_on_host / 8);
   allow_writes_once_active();
   const auto record_certificate = [this](ReplicaId changed) {
     if (changed == config_.self) {

@@ -94,7 +94,7 @@ TEST(AModestNetworkWithASeriesCapacitor, HasItsCollapsesInFewGroups) {
   EXPECT_LE(exchanges, 1500) << "with a group for each that leaves its batch, 3,900";
 }
 
-// Their memory adds up, and all that are under way are lost when the snapshot's bytes run out.
+// Their memory adds up.
 TEST(AModestNetworkWithManyTies, HasFewCollapsesOfAGroupUnderWay) {
   grid::Grid grid = public_case("case300");
   grid::partition(grid, 2);

@@ -413,7 +413,7 @@ TEST(HardOutages, OfAModestNetworkKeepALastStateThatLiesBeforeTheNose) {
 }
 
 // A root lies beyond the nose of `generator-10`, and only the last stage of its search finds that.
-TEST(HardOutages, ThatTheSnapshotsBoundCutsShortAreUndetermined) {
+TEST(HardOutages, ThatTheirBoundCutsShortAreUndetermined) {
   RandomStudy study =
       read_kept_case(TIELINE_SOURCE_DIR "/tests/solver/cases/base-solution-past-a-fold/5016510.m").study;
   study.conditions.lanes = false;
@@ -421,13 +421,12 @@ TEST(HardOutages, ThatTheSnapshotsBoundCutsShortAreUndetermined) {
   int cut_short = 0;
   for (const grid::Outage& outage : study.outages) {
     for (std::int64_t cpu_us = 1000; cpu_us < 300'000; cpu_us *= 4) {
-      const Work most{.cpu_us = cpu_us, .bytes = continuation::snapshot_work.bytes};
-      SnapshotBudget budget(most, most);
-      study.conditions.budget = &budget;
+      study.conditions.most_work.cpu_us = cpu_us;
       const auto run = Federation(study.grid, {&outage, 1}, study.conditions).solve();
       const peer::Reason reason = run->outage(outage.id).no_solution();
       const peer::Reason right = whole->outage(outage.id).no_solution();
       EXPECT_THAT(reason, ::testing::AnyOf(right, peer::REASON_UNDETERMINED)) << outage.id << " within " << cpu_us;
+      EXPECT_FALSE(run->outage(outage.id).hurried());
       cut_short += reason != right ? 1 : 0;
     }
   }
@@ -458,6 +457,11 @@ TEST(HardOutages, ThatCancellationCutsShortAreUndetermined) {
         const peer::Reason reason = run->outage(outage.id).no_solution();
         const peer::Reason right = whole->outage(outage.id).no_solution();
         EXPECT_THAT(reason, ::testing::AnyOf(right, peer::REASON_UNDETERMINED)) << outage.id << " after " << answers;
+        const bool is_hurried = run->outage(outage.id).hurried();
+        EXPECT_TRUE(is_hurried
+                        ? reason == peer::REASON_UNDETERMINED
+                        : reason == right && run->outage(outage.id).connected() == whole->outage(outage.id).connected())
+            << outage.id << " after " << answers;
         cut_short[level] += reason != right ? 1 : 0;
       }
     }

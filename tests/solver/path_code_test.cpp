@@ -139,7 +139,7 @@ std::int64_t bytes_until_spent(std::int64_t most_bytes) {
                        .condition = std::make_shared<const Equivalents>(shared, EquivalentList(2, unknown), nullptr)};
   Script<bool> script;
   const Work most{.cpu_us = std::numeric_limits<std::int64_t>::max(), .bytes = most_bytes};
-  Coordinator coordinator(script.channel, shared, OutageKey{1}, std::make_shared<SnapshotBudget>(most, most));
+  Coordinator coordinator(script.channel, shared, OutageKey{1}, most);
   coordinator.set_budget(1000);
   const auto ask_on = [&]() -> Task<bool> {
     CheckedPoint last = co_await coordinator.check(start);
@@ -170,7 +170,7 @@ std::int64_t bytes_until_spent(std::int64_t most_bytes) {
   return bytes;
 }
 
-TEST(Budget, ACoordinatorStopsAtTheSnapshotsBytesAndStillConcludes) {
+TEST(Budget, ACoordinatorStopsAtItsOutagesBytesAndStillConcludes) {
   EXPECT_THAT(bytes_until_spent(1'000'000), ::testing::AllOf(::testing::Gt(1'000'000), ::testing::Le(1'050'000)));
 }
 

@@ -38,9 +38,8 @@ TEST(SmallMembers, AreNotChargedToTheBudgetAsIfEachWereAsLargeAsTheOwner) {
   std::erase_if(outages, [](const grid::Outage& each) { return each.id != "generator-2"; });
   // One question would take all of it if they were.
   const Work most{.cpu_us = std::llround(members * host_buses * continuation::bus_cpu_us),
-                  .bytes = continuation::snapshot_work.bytes};
-  SnapshotBudget budget(most, most);
-  const auto run = Federation(whole, outages, {.lanes = false, .budget = &budget}).solve();
+                  .bytes = continuation::outage_work.bytes};
+  const auto run = Federation(whole, outages, {.lanes = false, .most_work = most}).solve();
   EXPECT_EQ(run->outage("generator-2").no_solution(), peer::REASON_NONE);
 }
 

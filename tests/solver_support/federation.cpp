@@ -232,7 +232,7 @@ std::vector<Solve::Task> Solve::first_tasks() {
     for (int outage = 0; !in_batches && outage < std::ssize(center.solver->keys()); ++outage) {
       tasks.push_back({id, dynamic_cast<const AreaOwner&>(*owner).conduct_alone(outage)});
       dynamic_cast<OutageDriver&>(*tasks.back().driver)
-          .set_handover({.budget = {owner, conditions_.budget}, .cancellation = conditions_.cancellation});
+          .set_handover({.most_work = conditions_.most_work, .cancellation = conditions_.cancellation});
     }
   }
   return tasks;

@@ -11,7 +11,7 @@
 #include <string>
 #include <vector>
 
-#include "solver/continuation/work_budget.hpp"
+#include "solver/continuation/constants.hpp"
 #include "solver/results/report.hpp"
 #include "solver/results/results.hpp"
 #include "solver_support/bill.hpp"
@@ -32,7 +32,7 @@ struct Conditions {
   bool siblings_reduce = true;
   /// Sees every question and its answer, from the thread that asks.
   const Tap* tap = nullptr;
-  SnapshotBudget* budget = nullptr;  ///< Bounds the outages that skip the lanes, which have no other.
+  Work most_work = continuation::outage_work;  ///< Of each outage that skips the lanes.
   /// May change each message on its way.
   const Tamper* tamper = nullptr;
   SharedCancellation cancellation;

@@ -134,6 +134,9 @@ class Account {
       add(Kind::undetermined, undetermined + 1,
           "The BASE CASE and {1} outages are UNDETERMINED: it needs headroom that an absent center may lack",
           undetermined);
+    } else if (const auto hurried = count(&peer::OutageResult::hurried); hurried > 0) {
+      add(Kind::undetermined, undetermined, "Outages: {} UNDETERMINED: the deadline ended the search for {} of them",
+          hurried);
     } else {
       add(Kind::undetermined, undetermined, "Outages: {} UNDETERMINED: neither a solution nor a collapse was shown");
     }

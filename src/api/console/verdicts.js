@@ -4,18 +4,21 @@ import { fixed, words, withName } from "./dom.js";
 
 export const percent = (share) => `${fixed(100 * share, 0)}%`;
 
-export const verdict = ({ reason, margin, unstudied }) =>
-  unstudied ? `not studied: ${words(unstudied)}` : words(reason) + (margin === null ? "" : ` at ${percent(margin)}`);
+export function verdict({ reason, margin, unstudied, hurried }) {
+  if (unstudied) return `not studied: ${words(unstudied)}`;
+  return words(reason) + (hurried ? ", out of time" : "") + (margin === null ? "" : ` at ${percent(margin)}`);
+}
 
-export function meaning({ reason, margin, unstudied }) {
+export function meaning({ reason, margin, unstudied, hurried }) {
   const meanings = {
     collapse: `the network carries about ${percent(margin)} of this outage, and then its voltages give way`,
     shortfall: "the running units lack the headroom to make up for this outage",
     undetermined: "the search found neither a solution nor a collapse. A solution may exist",
+    hurried: "the deadline ended its search. With more time it may have a solution",
     de_energised: "it lies in a part that is dark, so it was not studied",
     island_unsolved: "it lies in an island whose base case has no solution, so it was not studied",
   };
-  return meanings[unstudied ?? reason] ?? "the grid is not known to survive this outage";
+  return meanings[hurried ? "hurried" : (unstudied ?? reason)] ?? "the grid is not known to survive this outage";
 }
 
 export const lostPower = ({ lost_load_mw: load, lost_generation_mw: generation }) =>

@@ -18,9 +18,16 @@ namespace tieline::solver {
 class Verdict {
  public:
   Verdict() = default;
+  /// Undetermined, because the deadline ended a search.
+  static Verdict hurried() {
+    Verdict verdict;
+    verdict.is_hurried_ = true;
+    return verdict;
+  }
 
   [[nodiscard]] peer::Reason reason() const { return reason_; }
   [[nodiscard]] bool is_connected() const { return is_connected_; }
+  [[nodiscard]] bool is_hurried() const { return is_hurried_; }
   [[nodiscard]] double margin() const { return margin_; }
   /// The solution, or the last state that held before a collapse. The other areas have kept theirs.
   [[nodiscard]] const CheckedPoint& state() const { return state_; }
@@ -33,6 +40,7 @@ class Verdict {
 
   peer::Reason reason_ = peer::REASON_UNDETERMINED;
   bool is_connected_ = false;
+  bool is_hurried_ = false;
   double margin_ = 0;
   CheckedPoint state_;
 };

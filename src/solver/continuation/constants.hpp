@@ -135,6 +135,8 @@ inline constexpr double negligible_along_a_step = 0.03;
 inline constexpr double stiffest_update_pu = 100;
 /// A whole Jacobian has the driver reduce the boundary system again, which costs more than an update of this rank.
 inline constexpr int affordable_rank = 32;
+/// The updates of many areas add up. Past this rank in all, they may cost more than to reduce the sums afresh.
+inline constexpr int most_rank_always_updated = 4 * affordable_rank;
 /// An area with up to this many X-nodes can afford an update in every direction, which is as good as a whole Jacobian.
 inline constexpr int most_x_nodes_of_a_full_update = 24;
 /// With fewer X-nodes, a base case sends a new Jacobian however little it has moved.
@@ -185,10 +187,7 @@ inline constexpr int x_node_bytes = 100;
 inline constexpr int x_node_pair_bytes = 16;
 /// Past this, an outage is undetermined. Its areas work side by side, so that takes under half of a cycle.
 inline constexpr Work outage_work{.cpu_us = 40'000'000, .bytes = 100'000'000};
-/// So are those that would take one replica's hard outages of a snapshot past this,
-inline constexpr Work snapshot_work{.cpu_us = 300'000'000, .bytes = 1'500'000'000};
-/// or take past this what they spend after their first questions. That fits the cycle on 4 cores and 100 Mbit/s.
-inline constexpr Work snapshot_search_work{.cpu_us = 100'000'000, .bytes = 300'000'000};
+/// An outage that has had more is in a search, which the deadline ends first.
 inline constexpr int ordinary_questions = 40;
 /// At a true nose there is no end of limit states to try, so each search has an extent: of those near the nose, and of
 /// those that are drawn to find a root beyond it. A network of a few dozen buses runs out of exchanges first.
@@ -214,7 +213,7 @@ inline constexpr int small_group_window = 32;
 /// there this many outages share a group, and leave room for those that leave their batches later.
 inline constexpr int modest_group_fill = 8;
 /// A search's points grow with the square of the ties. With more than this in all, a modest area groups as a large one:
-/// outages that are under way together add up their memory, and are all lost when the snapshot's bytes run out.
+/// outages that are under way together add up their memory.
 inline constexpr std::size_t most_ties_of_wide_groups = 32;
 /// With up to this many ties in all, the work of a small area's search does not matter.
 inline constexpr int small_network_ties = 100;

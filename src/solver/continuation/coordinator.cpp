@@ -175,25 +175,18 @@ bool Coordinator::has_budget() const {
       (extent_ && (searched_->buses > extent_->buses || searched_->bytes > extent_->bytes))) {
     return false;
   }
-  const bool is_over_bound =
-      (outage_ != OutageKey{} && !traffic_->work.is_within(continuation::outage_work)) ||
-      (snapshot_budget_ && !snapshot_budget_->allows(is_searching())) ||
-      has_reached(cancellation_, is_searching() ? last_cancellation_in_a_search_ : last_cancellation_);
-  if (is_over_bound) {
-    traffic_->was_cut_short = true;
+  if (is_overworked()) {
+    return false;
   }
-  return !is_over_bound;
+  const bool is_due = has_reached(cancellation_, is_searching() ? last_cancellation_in_a_search_ : last_cancellation_);
+  if (is_due) {
+    traffic_->was_cut_short = *was_hurried_ = true;
+  }
+  return !is_due;
 }
 
 bool Coordinator::is_searching() const {
   return std::max<int>(traffic_->questions, exchanges_) > continuation::ordinary_questions;
-}
-
-void Coordinator::spend(Work work) {
-  traffic_->work.add(work);
-  if (snapshot_budget_) {
-    snapshot_budget_->spend(work, is_searching());
-  }
 }
 
 void Coordinator::charge_question(const Position& position, const EquivalentList& asked) {
@@ -224,8 +217,8 @@ void Coordinator::charge_question(const Position& position, const EquivalentList
   const bool is_light = wants_updates();
   const double pairs = std::pow(parties_->x_count, 2) / (is_light ? 16 : 1);
   buses /= is_light ? 3 : 1;
-  spend({.cpu_us = std::llround(areas * continuation::area_cpu_us + buses * continuation::bus_cpu_us +
-                                continuation::x_node_pair_cpu_us * pairs)});
+  traffic_->work.add({.cpu_us = std::llround(areas * continuation::area_cpu_us + buses * continuation::bus_cpu_us +
+                                             continuation::x_node_pair_cpu_us * pairs)});
 }
 
 Coordinator Coordinator::on(Channel& channel) const {
@@ -611,7 +604,7 @@ Task<PerCenter<peer::Answer>> Coordinator::exchange(const EquivalentList& areas,
   for (const auto& [center, answer] : answers) {
     bytes += static_cast<std::int64_t>(answer.ByteSizeLong());
   }
-  spend({.bytes = bytes});
+  traffic_->work.add({.bytes = bytes});
   co_return answers;
 }
 

@@ -60,14 +60,11 @@ class Coordinator {
  public:
   /// The key is 0 in a base case. It cannot ask until it is given a budget.
   Coordinator(Channel& channel, std::shared_ptr<const Parties> parties, OutageKey outage,
-              std::shared_ptr<SnapshotBudget> snapshot_budget = {})
-      : channel_(&channel),
-        parties_(std::move(parties)),
-        outage_(outage),
-        snapshot_budget_(std::move(snapshot_budget)) {}
+              Work most_work = continuation::outage_work)
+      : channel_(&channel), parties_(std::move(parties)), outage_(outage), most_work_(most_work) {}
   /// Another of the same island and budget.
   [[nodiscard]] Coordinator on(Channel& channel) const;
-  /// Another, with so many exchanges for what no verdict needs. If it is cut short, this one is not.
+  /// Another, with so many exchanges for what no verdict needs. It has its own bound on work, but the same deadline.
   [[nodiscard]] Coordinator for_an_extra(int exchanges) const;
   /// Another, of which this one learns nothing unless it adopts it.
   [[nodiscard]] Coordinator apart(Channel& channel) const;
@@ -104,9 +101,11 @@ class Coordinator {
     last_cancellation_ = last;
     last_cancellation_in_a_search_ = last_in_a_search;
   }
-  /// The deadline, or the bound on the outage's whole work or on the snapshot's, has denied a question that its budget
-  /// allowed.
-  [[nodiscard]] bool was_cut_short() const { return traffic_->was_cut_short; }
+  /// The deadline has denied a question that its budget allowed, or the outage has passed the bound on its work. The
+  /// sum decides that, since threads may see it pass at different times.
+  [[nodiscard]] bool was_cut_short() const { return traffic_->was_cut_short || is_overworked(); }
+  /// The deadline has denied a question to some coordinator of this solve.
+  [[nodiscard]] bool was_hurried() const { return *was_hurried_; }
 
   /// This coordinator, or one beside it, has met a point at which no plant holds a voltage.
   [[nodiscard]] bool has_lost_voltage_control() const { return traffic_->has_lost_voltage_control; }
@@ -206,7 +205,7 @@ class Coordinator {
                                                 bool whole_path) const;
   [[nodiscard]] bool is_searching() const;
   [[nodiscard]] bool wants_updates() const { return parties_->send_updates && !wants_whole_jacobians_; }
-  void spend(Work work);
+  [[nodiscard]] bool is_overworked() const { return outage_ != OutageKey{} && !traffic_->work.is_within(most_work_); }
   /// A null area is not asked.
   void charge_question(const Position& position, const EquivalentList& asked);
   [[nodiscard]] peer::Move plain_move() const;
@@ -219,7 +218,7 @@ class Coordinator {
   Channel* channel_;
   std::shared_ptr<const Parties> parties_;
   OutageKey outage_;
-  std::shared_ptr<SnapshotBudget> snapshot_budget_;
+  Work most_work_;
   SharedCancellation cancellation_;
   CancellationLevel last_cancellation_{};
   CancellationLevel last_cancellation_in_a_search_{};
@@ -237,6 +236,7 @@ class Coordinator {
   std::optional<Extent> extent_;
   std::shared_ptr<Extent> searched_;  ///< Null until there is an extent.
   std::shared_ptr<Traffic> traffic_ = std::make_shared<Traffic>();
+  std::shared_ptr<std::atomic<bool>> was_hurried_ = std::make_shared<std::atomic<bool>>();
 };
 
 /// Which way the voltages run at a nose that lies ahead of `point`, for an area with these X-nodes.

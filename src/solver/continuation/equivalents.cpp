@@ -4,6 +4,7 @@
 #include <limits>
 #include <numeric>
 
+#include "base/check.hpp"
 #include "base/malformed.hpp"
 #include "base/spare_threads.hpp"
 #include "solver/algebra/column_product.hpp"
@@ -63,27 +64,68 @@ BoundaryStep solve_alone(const ReducedArea& own, std::size_t size) {
   return step;
 }
 
-/// Every answer gives the slack's column whole.
-UpdatedReduction with_updates(std::shared_ptr<const Reduction> reduction, const EquivalentList& areas, Matrix& sides) {
-  Matrix by_slack(sides.rows(), 1);
-  std::vector<Update> updates;
+/// Every answer gives the slack's column whole, and this is how that differs from its Jacobian's.
+Matrix change_by_slack(const EquivalentList& areas, int rows) {
+  Matrix by_slack(rows, 1);
   for (const auto& area : areas) {
     const BoundaryPart& part = *area->part;
     const int size = part.jacobian.rows();
     for (int place = 0; place < size; ++place) {
       by_slack[row_of(part.x_nodes, place)][0] += area->answer.by_slack().at(place) - part.jacobian[place][size];
     }
-    if (LowRank update = unpack(area->answer.update(), size); update.flows.rows() > 0) {
-      Matrix flows(size, update.flows.rows());
-      for (int place = 0; place < size; ++place) {
-        for (int index = 0; index < flows.columns(); ++index) {
-          flows[place][index] = update.flows[index][place];
-        }
-      }
-      updates.push_back({rows_of(part.x_nodes), std::move(flows), std::move(update.directions)});
+  }
+  return by_slack;
+}
+
+int rank_of_update(const Equivalent& area) {
+  return area.answer.update().scales_size();
+}
+
+Update update_of(const Equivalent& area) {
+  const int size = area.part->jacobian.rows();
+  LowRank update = unpack(area.answer.update(), size);
+  Matrix flows(size, update.flows.rows());
+  for (int place = 0; place < size; ++place) {
+    for (int index = 0; index < flows.columns(); ++index) {
+      flows[place][index] = update.flows[index][place];
     }
   }
-  return {std::move(reduction), std::move(updates), by_slack, sides};
+  return {rows_of(area.part->x_nodes), std::move(flows), std::move(update.directions)};
+}
+
+bool has_update(const Equivalent& area) {
+  return rank_of_update(area) > 0 && !area.part->x_nodes.empty();
+}
+
+std::shared_ptr<const BoundaryPart> updated_part(const Equivalent& area) {
+  if (!has_update(area)) {
+    return area.part;
+  }
+  const Update update = update_of(area);
+  auto part = std::make_shared<BoundaryPart>(*area.part);
+  const int size = part->jacobian.rows();
+  multiply_add(part->jacobian.view().part(0, 0, size, size), 1, update.flows.view(), update.directions.view());
+  return part;
+}
+
+std::size_t entries_of(const Reduction& reduction, bool only_unshared) {
+  std::size_t entries = 0;
+  for (const auto& front : reduction.fronts()) {
+    if (!only_unshared || front.use_count() == 1) {
+      entries += front->inner_rows.size() * (front->inner_rows.size() + 2 * front->outer_rows.size());
+    }
+  }
+  return entries;
+}
+
+/// The weights of all updates are coupled by one dense matrix, and their rows in the fronts take a few times as much.
+bool are_dearer_than_a_reduction(const EquivalentList& areas, std::size_t reduced_entries) {
+  constexpr std::size_t entries_per_coupled_pair = 4;
+  std::size_t rank = 0;
+  for (const auto& area : areas) {
+    rank += rank_of_update(*area);
+  }
+  return rank > continuation::most_rank_always_updated && entries_per_coupled_pair * rank * rank > reduced_entries;
 }
 
 /// Rows that were factored again below the border change the slack's column a little.
@@ -91,21 +133,28 @@ bool is_all_but(std::span<const double> one, std::span<const double> other) {
   return largest_along(one, -1, other) <= 1e-4 * largest_along(one, 0, one);
 }
 
-/// Null if there is no X-node, or if some area has no Jacobian yet.
-std::shared_ptr<const Reduction> reduction_of(const Parties& parties, const EquivalentList& areas,
-                                              const Reduction* earlier) {
-  std::vector<const BoundaryPart*> parts;
+/// None if the island has no X-node.
+std::vector<int> kept_x_nodes(const Parties& parties, const EquivalentList& areas) {
   std::vector<int> kept = parties.own_x_nodes;
   for (const auto& area : areas) {
-    parts.push_back(area->part.get());
-    if (kept.empty() && area->part && !area->part->x_nodes.empty()) {
+    if (kept.empty() && !area->part->x_nodes.empty()) {
       kept = {area->part->x_nodes.front()};
     }
   }
-  const bool can_reduce = !kept.empty() && std::ranges::count(parts, nullptr) == 0;
+  return kept;
+}
+
+/// One whose parts are gone still solves, but must not be the `earlier` of another.
+std::shared_ptr<const Reduction> reduction_of(const Parties& parties, const EquivalentList& areas, bool with_updates,
+                                              const Reduction* earlier) {
+  std::vector<std::shared_ptr<const BoundaryPart>> held;
+  std::vector<const BoundaryPart*> parts;
+  for (const auto& area : areas) {
+    parts.push_back(held.emplace_back(with_updates ? updated_part(*area) : area->part).get());
+  }
   std::vector alike{parties.base_reduction.get(), earlier};
   std::erase(alike, nullptr);
-  return can_reduce ? std::make_shared<const Reduction>(parts, parties.x_count, kept, alike) : nullptr;
+  return std::make_shared<const Reduction>(parts, parties.x_count, kept_x_nodes(parties, areas), alike);
 }
 
 }  // namespace
@@ -126,19 +175,20 @@ bool Parties::has_few_plants() const {
 
 Equivalents::Equivalents(std::shared_ptr<const Parties> parties, EquivalentList areas, const Equivalents* earlier)
     : parties_(std::move(parties)), areas_(std::move(areas)) {
-  const std::shared_ptr<const Reduction> last =
-      earlier != nullptr && earlier->reduction_ ? earlier->reduction_->without_updates() : nullptr;
-  const bool is_same = last && std::ranges::equal(areas_, earlier->areas_, {}, &Equivalent::part, &Equivalent::part);
   if (earlier != nullptr) {
     relief_ = earlier->relief_;
+    reduced_entries_ = earlier->reduced_entries_;
+    if (std::ranges::equal(areas_, earlier->areas_, {}, &Equivalent::part, &Equivalent::part)) {
+      plain_ = earlier->plain_;
+    }
   }
-  use(is_same ? last : reduction_of(*parties_, areas_, last.get()));
+  reduce(earlier);
 }
 
-Equivalents::Equivalents(std::shared_ptr<const Reduction> reduction, std::shared_ptr<const Parties> parties,
+Equivalents::Equivalents(const std::shared_ptr<const Reduction>& reduction, std::shared_ptr<const Parties> parties,
                          EquivalentList areas)
-    : parties_(std::move(parties)), areas_(std::move(areas)) {
-  use(std::move(reduction));
+    : parties_(std::move(parties)), areas_(std::move(areas)), plain_(reduction) {
+  reduce(nullptr);
 }
 
 std::shared_ptr<const Equivalents> Equivalents::assumed() const {
@@ -156,10 +206,52 @@ std::ptrdiff_t Equivalents::holding_areas() const {
   return count;
 }
 
-void Equivalents::use(std::shared_ptr<const Reduction> reduction) {
-  if (!reduction) {
+void Equivalents::reduce(const Equivalents* earlier) {
+  if (!std::ranges::all_of(areas_, [](const auto& area) { return area->part != nullptr; }) ||
+      kept_x_nodes(*parties_, areas_).empty()) {
     return;
   }
+  is_reduced_ = true;
+  adds_updates_ = are_dearer_than_a_reduction(areas_, reduced_entries_);
+  gather_sides();
+  const std::shared_ptr<const Reduction> alike = earlier != nullptr ? earlier->plain_.lock() : nullptr;
+  const KeptReduction::Shared made = make_reduction(alike.get(), sides_);
+  if (!adds_updates_) {
+    plain_ = made->without_updates();
+  }
+  reduced_entries_ = reduced_entries_ > 0 ? reduced_entries_ : entries_of(*made->without_updates(), false);
+}
+
+KeptReduction::Shared Equivalents::make_reduction(const Reduction* alike, Matrix& sides) const {
+  std::shared_ptr<const Reduction> plain = adds_updates_ ? nullptr : plain_.lock();
+  std::size_t new_entries = 0;
+  if (!plain) {
+    plain = reduction_of(*parties_, areas_, adds_updates_, alike);
+    const std::size_t kept_rows = plain->equivalent().jacobian.rows();
+    new_entries = entries_of(*plain, true) + kept_rows * kept_rows;
+  }
+  std::vector<Update> updates;
+  for (const auto& area : areas_) {
+    if (!adds_updates_ && has_update(*area)) {
+      updates.push_back(update_of(*area));
+    }
+  }
+  auto made = std::make_shared<const UpdatedReduction>(std::move(plain), std::move(updates),
+                                                       change_by_slack(areas_, sides.rows()), sides);
+  reduction_.keep(made, (new_entries + made->entries()) * sizeof(double));
+  return made;
+}
+
+KeptReduction::Shared Equivalents::reduction() const {
+  check(is_reduced_, "only equivalents with X-nodes and Jacobians are solved with");
+  if (KeptReduction::Shared kept = reduction_.get()) {
+    return kept;
+  }
+  Matrix unused(sides_.rows(), sides_.columns());
+  return make_reduction(nullptr, unused);
+}
+
+void Equivalents::gather_sides() {
   origin_.assign(2 * parties_->x_count + 2, 0);
   // Most areas are spared or none, so the origin is theirs, and the fewest flows must be brought there.
   for (const bool is_spared : {false, true}) {
@@ -191,7 +283,6 @@ void Equivalents::use(std::shared_ptr<const Reduction> reduction) {
     sides_[row][0] += (1 - origin_.back()) * relief_[row];
     sides_[row][1] -= relief_[row];
   }
-  reduction_ = with_updates(std::move(reduction), areas_, sides_);
 }
 
 void Equivalents::release_factors() const {
@@ -212,7 +303,7 @@ std::shared_ptr<const GaugedLu> Equivalents::closed_with(const ReducedArea* own)
     }
   }
   lock.unlock();
-  BoundaryPart whole = reduction_->equivalent();
+  BoundaryPart whole = surroundings();
   if (has_own) {
     add_boundary_jacobian(*own_factors, own->area().ties(), by_slack, whole.jacobian.view());
   }
@@ -224,9 +315,10 @@ std::shared_ptr<const GaugedLu> Equivalents::closed_with(const ReducedArea* own)
 // The other areas are linear, so the corrector leads to the same place from wherever their X-nodes stand. It is found
 // as a step from the origin, whose sides are reduced already.
 BoundaryStep Equivalents::solve(const Position& position, const ReducedArea* own) const {
-  if (!reduction_) {
+  if (!is_reduced_) {
     return solve_alone(*own, position.boundary.size());
   }
+  const KeptReduction::Shared reduced = reduction();
   const int rows = sides_.rows();
   Matrix moved(rows, 1);
   const auto note_moves = [&](std::span<const int> x_nodes) {
@@ -234,7 +326,7 @@ BoundaryStep Equivalents::solve(const Position& position, const ReducedArea* own
       moved[row][0] = position.boundary[row] - origin_[row];
     }
   };
-  BoundaryStep step{.sign = reduction_->sign()};
+  BoundaryStep step{.sign = reduced->sign()};
   note_moves(own_x_nodes());
   for (const auto& area : areas_) {
     note_moves(area->part->x_nodes);
@@ -246,7 +338,7 @@ BoundaryStep Equivalents::solve(const Position& position, const ReducedArea* own
   for (int row = 0; row < rows; ++row) {
     steps[row][0] += (position.boundary.back() - origin_.back()) * steps[row][1];
   }
-  reduction_->subtract_flows(moved, steps);
+  reduced->subtract_flows(moved, steps);
   if (own != nullptr) {
     add_column(own->flows(ReducedArea::residuals), -1, own_x_nodes(), 0, steps);
     add_column(own->flows(ReducedArea::by_share), -1, own_x_nodes(), 1, steps);
@@ -254,10 +346,10 @@ BoundaryStep Equivalents::solve(const Position& position, const ReducedArea* own
   const std::shared_ptr<const GaugedLu> closed = closed_with(own);
   closed->solve(steps);
   step.sign *= closed->sign();
-  for (const int row : reduction_->kept_rows()) {
+  for (const int row : reduced->kept_rows()) {
     steps[row][0] += moved[row][0];
   }
-  reduction_->expand(steps);
+  reduced->expand(steps);
   for (int row = 0; row < rows; ++row) {
     step.corrector.push_back(steps[row][0] - moved[row][0]);
     step.tangent.push_back(steps[row][1]);
@@ -290,34 +382,35 @@ std::vector<double> Equivalents::mismatches_pu(const Position& position) const {
 }
 
 std::function<void(Matrix&)> Equivalents::solver_with(const ReducedArea& own, StepsOf wanted) const {
-  if (!reduction_) {
+  if (!is_reduced_) {
     return {};
   }
-  return [&reduction = *reduction_, closed = closed_with(&own), wanted](Matrix& sides) {
-    reduction.reduce(sides);
+  return [reduced = reduction(), closed = closed_with(&own), wanted](Matrix& sides) {
+    reduced->reduce(sides);
     closed->solve(sides);
     if (wanted == StepsOf::all) {
-      reduction.expand(sides);
+      reduced->expand(sides);
     }
   };
 }
 
 std::vector<double> Equivalents::response(const Position& position, const ReducedArea& own,
                                           std::span<const std::vector<double>> flows, StepsOf wanted) const {
-  if (!reduction_) {
+  if (!is_reduced_) {
     return solve_alone(own, position.boundary.size()).tangent;
   }
+  const KeptReduction::Shared reduced = reduction();
   Matrix steps(2 * parties_->x_count + 1, 1);
   for (std::size_t party = 0; party < flows.size(); ++party) {
     add_column(flows[party], -1, areas_[party]->part->x_nodes, 0, steps);
   }
   if (!flows.empty()) {
-    reduction_->reduce(steps);
+    reduced->reduce(steps);
   }
   add_column(own.flows(ReducedArea::by_share), -1, own_x_nodes(), 0, steps);
   closed_with(&own)->solve(steps);
   if (wanted == StepsOf::all) {
-    reduction_->expand(steps);
+    reduced->expand(steps);
   }
   std::vector<double> boundary(steps[0], steps[steps.rows()]);
   boundary.push_back(1);
@@ -331,9 +424,7 @@ void Equivalents::relieve(std::span<const double> own_flows) {
     add_column(area->answer.balanced_flows(), 1, area->part->x_nodes, 0, sums);
   }
   relief_.assign(sums[0], sums[sums.rows()]);
-  if (reduction_) {
-    use(reduction_->without_updates());
-  }
+  reduce(nullptr);
 }
 
 }  // namespace tieline::solver

@@ -5,7 +5,8 @@
 //   flows = balanced flows + (J + U V^T) d(X-nodes) + by_slack d(slack) + by_share d(share)
 //
 // The Jacobians J are reduced to the driver's own X-nodes once. The updates U V^T and the flows are reduced once for
-// each exchange, so a step between exchanges solves only a system of the driver's own X-nodes.
+// each exchange, so a step between exchanges solves only a system of the driver's own X-nodes. Updates that would cost
+// more than a reduction are added to their Jacobians, and those are reduced afresh.
 
 #include <limits>
 #include <memory>
@@ -14,6 +15,7 @@
 #include <vector>
 
 #include "solver/continuation/constants.hpp"
+#include "solver/continuation/kept_reduction.hpp"
 #include "solver/continuation/linearisation.hpp"
 #include "solver/continuation/updated_reduction.hpp"
 #include "solver/controls/slack_ends.hpp"
@@ -103,8 +105,9 @@ class Equivalents final : public BoundaryCondition {
   /// `areas` follows `parties->others`. The reduction of an `earlier` one is used again if it has the same Jacobians.
   /// If some area has none yet, this can only be asked from.
   Equivalents(std::shared_ptr<const Parties> parties, EquivalentList areas, const Equivalents* earlier);
-  /// With the reduction of the areas' Jacobians at hand.
-  Equivalents(std::shared_ptr<const Reduction> reduction, std::shared_ptr<const Parties> parties, EquivalentList areas);
+  /// With the reduction of the areas' Jacobians at hand, which must outlast these and all that follow from them.
+  Equivalents(const std::shared_ptr<const Reduction>& reduction, std::shared_ptr<const Parties> parties,
+              EquivalentList areas);
 
   /// The same, taken for exact, so that a search can run with no exchange. They list no area to ask, and no mismatch.
   [[nodiscard]] std::shared_ptr<const Equivalents> assumed() const;
@@ -121,8 +124,8 @@ class Equivalents final : public BoundaryCondition {
   /// By X-node, of power or of current, where every area has answered at the position.
   [[nodiscard]] std::vector<double> mismatches_pu(const Position& position) const;
   /// All the other areas, as the driver's own X-nodes see them.
-  [[nodiscard]] BoundaryPart surroundings() const { return reduction_.value().equivalent(); }
-  /// As BoundaryLu::solve, for as long as these equivalents last. Empty if the island has no X-node.
+  [[nodiscard]] BoundaryPart surroundings() const { return reduction()->equivalent(); }
+  /// As BoundaryLu::solve. Empty if the island has no X-node.
   [[nodiscard]] std::function<void(Matrix&)> solver_with(const ReducedArea& own, StepsOf wanted) const;
   /// The boundary's step for a unit of the share of `own`, where the parties' balanced flows grow by `flows` with that.
   /// It has no entries if they do not.
@@ -141,16 +144,25 @@ class Equivalents final : public BoundaryCondition {
     std::shared_ptr<const GaugedLu> factors;
   };
 
-  void use(std::shared_ptr<const Reduction> reduction);
+  /// Sets the origin, and the sides as they are before their reduction.
+  void gather_sides();
+  void reduce(const Equivalents* earlier);
+  /// Makes it anew, and reduces `sides` with it.
+  KeptReduction::Shared make_reduction(const Reduction* alike, Matrix& sides) const;
+  [[nodiscard]] KeptReduction::Shared reduction() const;
   [[nodiscard]] std::shared_ptr<const GaugedLu> closed_with(const ReducedArea* own) const;
 
   std::shared_ptr<const Parties> parties_;
   EquivalentList areas_;
-  std::optional<EquivalentList> none_;         ///< Set, and empty, if they are assumed.
-  std::optional<UpdatedReduction> reduction_;  ///< Unset if the driver's own area is the whole island.
-  std::vector<double> relief_;                 ///< By row, or empty.
-  std::vector<double> origin_;                 ///< The boundary at which the areas answered.
-  Matrix sides_;                               ///< Reduced: the corrector's at the origin, and the tangent's.
+  std::optional<EquivalentList> none_;  ///< Set, and empty, if they are assumed.
+  bool is_reduced_ = false;             ///< Not if the driver's own area is the whole island.
+  bool adds_updates_ = false;           ///< To the areas' Jacobians.
+  KeptReduction reduction_;
+  std::weak_ptr<const Reduction> plain_;  ///< Of the areas' Jacobians as they are, while some point has that.
+  std::size_t reduced_entries_ = 0;       ///< Of any reduction of this island, once there has been one.
+  std::vector<double> relief_;            ///< By row, or empty.
+  std::vector<double> origin_;            ///< The boundary at which the areas answered.
+  Matrix sides_;                          ///< Reduced: the corrector's at the origin, and the tangent's.
   mutable std::mutex mutex_;
   mutable std::vector<Closed> closed_;  ///< For the points that still exist.
 };

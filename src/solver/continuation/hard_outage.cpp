@@ -65,18 +65,13 @@ Task<bool> mend(const Coordinator& coordinator, Chain& lost, CheckedPoint state)
   if (is_linked) {
     co_await follow_outage_curve(apart, chain);
   }
-  if (outage_tolerance.is_met_at(chain.end())) {
+  if (outage_tolerance.is_met_at(chain.end()) && !apart.was_cut_short()) {
     lost = std::move(chain);
   }
   co_return true;
 }
 
-}  // namespace
-
-Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, OutageKey key) {
-  Coordinator coordinator(channel, problem.parties, key, problem.handover.budget);
-  coordinator.heed(problem.handover.cancellation, CancellationLevel::ends_hard_outages,
-                   CancellationLevel::ends_searches);
+Task<Verdict> search_and_decide(Coordinator& coordinator, const IslandProblem& problem) {
   coordinator.set_budget(continuation::curve_exchanges);
   const CheckedPoint start = co_await coordinator.begin(problem.start(peer::PathStart::LAST_SOLUTION));
   if (!start) {
@@ -115,6 +110,16 @@ Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, Outag
     co_await mend(coordinator, chain, past_handover ? past_handover : other.point);
   }
   co_return co_await check.decide(coordinator, end, std::move(other));
+}
+
+}  // namespace
+
+Task<Verdict> solve_outage(Channel& channel, const IslandProblem& problem, OutageKey key) {
+  Coordinator coordinator(channel, problem.parties, key, problem.handover.most_work);
+  coordinator.heed(problem.handover.cancellation, CancellationLevel::ends_hard_outages,
+                   CancellationLevel::ends_searches);
+  Verdict verdict = co_await search_and_decide(coordinator, problem);
+  co_return coordinator.was_hurried() ? Verdict::hurried() : std::move(verdict);
 }
 
 }  // namespace tieline::solver

@@ -205,7 +205,9 @@ Task<IslandOutcome> solve_island_outage(Channel& channel, const OwnerView& view,
   Conclusion conclusion(owner, key, verdict.reason(), verdict.is_connected(), share, verdict.margin(),
                         state ? state->at.parameter : 0);
   if (!conclusion.has_state()) {
-    co_return conclusion.finish({}, 0);
+    IslandOutcome outcome = conclusion.finish({}, 0);
+    outcome.step.finished.mutable_outages(0)->set_hurried(verdict.is_hurried());
+    co_return outcome;
   }
   for (std::size_t party = 0; party < parties->others.size(); ++party) {
     const Equivalent& other = *state.others()[party];

@@ -12,7 +12,7 @@ namespace tieline::solver {
 
 /// What bounds a solve beyond its own budgets.
 struct Handover {
-  std::shared_ptr<SnapshotBudget> budget;  ///< Of the owner. Null where another area solves the outage for it.
+  Work most_work = continuation::outage_work;  ///< Of an outage in one island.
   SharedCancellation cancellation;
 };
 

@@ -99,6 +99,17 @@ UpdatedReduction::UpdatedReduction(std::shared_ptr<const Reduction> reduction, s
   eliminate_weights(sides);
 }
 
+std::size_t UpdatedReduction::entries() const {
+  const std::size_t rank = by_kept_.rows();
+  std::size_t count = rank * (rank + 2 * kept_rows_.size());
+  for (const std::vector<Flows>* blocks : {&flows_, &directions_}) {
+    for (const Flows& block : *blocks) {
+      count += block.rows.size() * block.weights.size();
+    }
+  }
+  return count;
+}
+
 void UpdatedReduction::reduce(Matrix& sides) const {
   reduction_->reduce(sides);
   eliminate_weights(sides);

@@ -24,6 +24,8 @@ class UpdatedReduction {
                    Matrix& sides);
 
   [[nodiscard]] const std::shared_ptr<const Reduction>& without_updates() const { return reduction_; }
+  /// Of the matrices that it adds to that.
+  [[nodiscard]] std::size_t entries() const;
   /// Those of the kept X-nodes, and the slack's.
   [[nodiscard]] std::span<const int> kept_rows() const { return kept_rows_; }
   [[nodiscard]] BoundaryPart equivalent() const;

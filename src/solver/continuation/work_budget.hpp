@@ -30,25 +30,4 @@ struct Extent {
   std::int64_t bytes = 0;
 };
 
-/// What one replica may spend on the hard outages of a snapshot. Their threads share it.
-class SnapshotBudget {
- public:
-  /// Long searches stop at the second, so that they cannot starve the outages that need few questions.
-  SnapshotBudget(Work most, Work most_for_searches) : most_(most), most_for_searches_(most_for_searches) {}
-
-  void spend(Work work, bool is_search) {
-    all_.add(work);
-    searches_.add(is_search ? work : Work{});
-  }
-  [[nodiscard]] bool allows(bool is_search) const {
-    return all_.is_within(most_) && (!is_search || searches_.is_within(most_for_searches_));
-  }
-
- private:
-  Work most_;
-  Work most_for_searches_;
-  SharedWork all_;
-  SharedWork searches_;
-};
-
 }  // namespace tieline::solver

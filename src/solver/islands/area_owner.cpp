@@ -155,9 +155,7 @@ class Grouping final : public SolveDriver {
 }  // namespace
 
 AreaOwner::AreaOwner(std::shared_ptr<const IslandMap> map, SharedCancellation cancellation)
-    : map_(std::move(map)),
-      budget_(std::make_shared<SnapshotBudget>(continuation::snapshot_work, continuation::snapshot_search_work)),
-      cancellation_(std::move(cancellation)) {
+    : map_(std::move(map)), cancellation_(std::move(cancellation)) {
   const SettledArea& area = map_->area();
   std::map<std::uint32_t, std::vector<std::vector<int>>> by_island;
   for (const std::vector<int>& outages : area.whole().solver->batches()) {
@@ -316,8 +314,7 @@ std::shared_ptr<SolveDriver> AreaOwner::conduct(const std::vector<OutageRound>& 
 }
 
 std::shared_ptr<SolveDriver> AreaOwner::grouped(std::shared_ptr<SolveDriver> batch) const {
-  return std::make_shared<Grouping>(std::move(batch), group_size_of(*map_),
-                                    Handover{.budget = budget_, .cancellation = cancellation_});
+  return std::make_shared<Grouping>(std::move(batch), group_size_of(*map_), Handover{.cancellation = cancellation_});
 }
 
 }  // namespace tieline::solver

@@ -4,7 +4,6 @@
 #include <memory>
 #include <vector>
 
-#include "solver/continuation/work_budget.hpp"
 #include "solver/islands/island_map.hpp"
 #include "solver/islands/settling_driver.hpp"
 
@@ -45,7 +44,6 @@ class AreaOwner final : public OutageOwner, public std::enable_shared_from_this<
                                                             std::vector<std::vector<int>> batches);
 
   std::shared_ptr<const IslandMap> map_;
-  std::shared_ptr<SnapshotBudget> budget_;
   SharedCancellation cancellation_;
   std::vector<Batch> batches_;
   std::map<std::uint32_t, std::shared_ptr<const OutageOwner>> lanes_;  ///< By island, like the next two.

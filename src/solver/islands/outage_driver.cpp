@@ -208,6 +208,11 @@ class OutageStudy {
     return std::move(step_);
   }
 
+  Step hurried() {
+    result().set_hurried(true);
+    return no_solution(peer::REASON_UNDETERMINED);
+  }
+
   Task<Step> own(const OutageRound& round) {
     const int outage = round.outage;
     stepped_ = round.stepped;
@@ -468,7 +473,9 @@ class OutageStudy {
     for (const peer::Reason reason : {peer::REASON_SHORTFALL, peer::REASON_UNDETERMINED}) {
       if (std::ranges::any_of(targets,
                               [&](const Target& each) { return each.outcome->result().no_solution() == reason; })) {
-        return no_solution(reason);
+        const auto is_hurried = [](const Target& each) { return each.outcome->result().hurried(); };
+        return reason == peer::REASON_UNDETERMINED && std::ranges::any_of(targets, is_hurried) ? hurried()
+                                                                                               : no_solution(reason);
       }
     }
     std::vector<std::uint32_t> islands(targets.size());
@@ -584,7 +591,7 @@ OutageDriver::OutageDriver(std::shared_ptr<const IslandMap> map, OutageRound rou
 
 Step OutageDriver::advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) {
   if (has_given_up_) {
-    return OutageStudy(*map_, round_.key, handover_, script_.channel, topic_).no_solution(peer::REASON_UNDETERMINED);
+    return OutageStudy(*map_, round_.key, handover_, script_.channel, topic_).hurried();
   }
   has_asked_ = true;
   script_.channel.own_id = own_id;

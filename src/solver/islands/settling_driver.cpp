@@ -271,9 +271,12 @@ class SettlingDriver final : public SolveDriver {
       OutageRound& round = settling.round;
       settling.earlier_key = std::exchange(round.key, round_key(round.key, own_id_));
       ++round.number;
-      if (settling.restarts > most_restarts || has_reached(owner_.cancellation, CancellationLevel::ends_hard_outages) ||
+      const bool is_hurried = has_reached(owner_.cancellation, CancellationLevel::ends_hard_outages);
+      if (settling.restarts > most_restarts || is_hurried ||
           std::ranges::any_of(round.stepped, [](const auto& each) { return each.second.unsolvable(); })) {
-        (*step.finished.add_outages() = settled({}, round)).set_no_solution(peer::REASON_UNDETERMINED);
+        peer::OutageResult& result = *step.finished.add_outages() = settled({}, round);
+        result.set_no_solution(peer::REASON_UNDETERMINED);
+        result.set_hurried(is_hurried);
         continue;
       }
       if (round.stepped.contains(self)) {
