@@ -170,6 +170,7 @@
 - [The Python client dropped a MAT file's fields](clients/python-mat-drops-fields.md)
 - [The Python client blamed the healthy centers](clients/python-wait-blames-the-healthy-centers.md)
 - [A rating of 0 cleared an overload](clients/rating-of-zero-clears-an-overload.md)
+- [The refusals of a cut-off center raised no alert](clients/refusals-of-a-cut-off-center-raise-no-alert.md)
 - [Renaming a line cleared its overload](clients/renaming-a-line-clears-its-overload.md)
 - [A repeated try started a second study](clients/repeated-try-starts-a-second-study.md)
 - [A replica that restarted itself left a client waiting for ever](clients/restart-strands-a-connection.md)
@@ -717,6 +718,7 @@
 - [One malformed message stopped every replica that got it](network/malformed-message-stops-replicas.md)
 - [One cut link stalled every exchange](network/one-cut-link-stalls-every-exchange.md)
 - [A paused hub kept dead replicas in reach](network/paused-hub-keeps-a-dead-center-in-reach.md)
+- [The peers' port opened at every address](network/peer-port-opens-at-every-address.md)
 - [A slow hub kept all the traffic](network/slow-hub-keeps-all-traffic.md)
 - [A small federation waited too long for its hubs](network/small-federation-waits-for-its-hubs.md)
 - [Sound peers were called malformed](network/sound-peers-called-malformed.md)
@@ -924,6 +926,7 @@
 - [A full replica fetched the same blobs again and again](storage/full-replica-fetches-blobs-again.md)
 - [A replica said that it was healthy after it had found its folder emptied](storage/healthy-after-announcing-a-restart.md)
 - [A replica whose disk hung never answered a read](storage/hung-disk-stays-healthy-and-never-answers.md)
+- [An idle disk was said to fill today](storage/idle-disk-is-said-to-fill-today.md)
 - [The disk ran out of inodes unseen](storage/inodes-run-out-unseen.md)
 - [A large database voted before it was checked](storage/large-database-votes-unchecked.md)
 - [Leads on storage and tools](storage/leads-on-storage-and-tools.md)

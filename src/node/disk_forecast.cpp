@@ -39,11 +39,11 @@ void DiskForecast::sample(Instant now, const Room& room) {
   }
 }
 
-DiskOutlook DiskForecast::outlook(const Room& room) const {
+DiskOutlook DiskForecast::outlook(Instant now, const Room& room) const {
   const std::lock_guard guard(mutex_);
   DiskOutlook outlook{.free_bytes = room.free_bytes, .size_bytes = room.size_bytes};
   for (const Measure free : {&Room::free_bytes, &Room::free_inodes}) {
-    if (const double loss = loss_per_s(free); loss > 0) {
+    if (const double loss = loss_per_s(now, free); loss > 0) {
       const double left_s = static_cast<double>(room.*free) / loss;
       outlook.left_s = std::min(left_s, outlook.left_s.value_or(left_s));
     }
@@ -53,7 +53,7 @@ DiskOutlook DiskForecast::outlook(const Room& room) const {
   return outlook;
 }
 
-double DiskForecast::loss_per_s(Measure free) const {
+double DiskForecast::loss_per_s(Instant now, Measure free) const {
   if (samples_.size() < 2) {
     return 0;
   }
@@ -67,7 +67,10 @@ double DiskForecast::loss_per_s(Measure free) const {
     losses.push_back(lost / Seconds(last.at - first.at).count());
   }
   std::ranges::sort(losses);
-  return losses[spans / 2];
+  // Once the next sample is overdue, the rest counts as time in which nothing was written.
+  const Seconds sampled = samples_.back().at - samples_.front().at;
+  const Seconds watched = now - samples_.front().at - sampled / static_cast<double>(gaps);
+  return losses[spans / 2] * (sampled / std::max(sampled, watched));
 }
 
 }  // namespace tieline::node

@@ -36,7 +36,7 @@ class DiskForecast {
  public:
   /// Once for each snapshot, so that every span between samples holds whole snapshots.
   void sample(Instant now, const Room& room);
-  [[nodiscard]] DiskOutlook outlook(const Room& room) const;
+  [[nodiscard]] DiskOutlook outlook(Instant now, const Room& room) const;
 
  private:
   using Measure = std::uint64_t Room::*;
@@ -46,7 +46,7 @@ class DiskForecast {
     Room room;
   };
 
-  [[nodiscard]] double loss_per_s(Measure free) const;
+  [[nodiscard]] double loss_per_s(Instant now, Measure free) const;
 
   mutable std::mutex mutex_;
   std::deque<Sample> samples_;

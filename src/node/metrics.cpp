@@ -87,7 +87,13 @@ void Metrics::record_position(const ledger::Ledger& ledger) {
 void Metrics::count_outcome(const peer::Record& record) {
   if (record.has_published()) {
     published_.Increment();
-  } else if (record.has_incomplete()) {
+  } else if (record.has_incomplete() && awaiting_a_record_.erase(SnapshotId{record.incomplete().snapshot()}) == 0) {
+    incomplete_.Increment();
+  }
+}
+
+void Metrics::count_lone_refusal(SnapshotId snapshot) {
+  if (awaiting_a_record_.insert(snapshot).second) {
     incomplete_.Increment();
   }
 }

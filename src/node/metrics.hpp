@@ -5,6 +5,7 @@
 #include <prometheus/histogram.h>
 #include <prometheus/registry.h>
 
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -29,6 +30,8 @@ class Metrics {
   void record_position(const ledger::Ledger& ledger);
   /// Not for what a start learns of the past, which would raise old alerts again.
   void count_outcome(const peer::Record& record);
+  /// Its record may be long in coming, and is then not counted. Both counts are for the protocol's thread alone.
+  void count_lone_refusal(SnapshotId snapshot);
   void record(const round::Timeline& timeline);
   void record(const DiskOutlook& disk);
   void record(const ledger::ProtocolStatus& protocol, CenterId own);
@@ -69,6 +72,7 @@ class Metrics {
   prometheus::Gauge& peak_memory_bytes_;
   prometheus::Family<prometheus::Counter>& events_;
   prometheus::Family<prometheus::Histogram>& phases_;
+  std::set<SnapshotId> awaiting_a_record_;
 };
 
 }  // namespace tieline::node

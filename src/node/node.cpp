@@ -220,7 +220,7 @@ std::optional<DiskOutlook> Node::disk_outlook() const {
   if (!room) {
     return std::nullopt;
   }
-  DiskOutlook outlook = forecast_.outlook(*room);
+  DiskOutlook outlook = forecast_.outlook(runtime_.now(), *room);
   outlook.archive_in_reach = archive_.in_reach();
   return outlook;
 }
@@ -324,7 +324,11 @@ Replica::Observer Node::reporter() {
               trust_if_pending(entry.record.approval().amendment());
             }
           },
-      .refused = [](SnapshotId snapshot) { spdlog::warn("event=refused_here snapshot={}", raw(snapshot)); },
+      .refused =
+          [this](SnapshotId snapshot) {
+            metrics_.count_lone_refusal(snapshot);
+            spdlog::warn("event=refused_here snapshot={}", raw(snapshot));
+          },
       .finished =
           [this](const round::Timeline& timeline) {
             transport_->drop_messages_of(timeline.snapshot);

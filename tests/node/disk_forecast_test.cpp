@@ -21,7 +21,7 @@ class Forecast : public testing::Test {
       forecast.sample(now, room());
     }
   }
-  [[nodiscard]] DiskOutlook outlook() const { return forecast.outlook(room()); }
+  [[nodiscard]] DiskOutlook outlook() const { return forecast.outlook(now, room()); }
   [[nodiscard]] Room room() const { return {free_bytes, size_bytes, free_inodes, inodes}; }
   [[nodiscard]] double days_left() const { return outlook().left_s.value_or(-1) / 86'400; }
 
@@ -66,6 +66,19 @@ TEST_F(Forecast, ADiskWithDaysLeftWarnsFromTheSecondSnapshot) {
   publish(1min, 10 * gigabyte_a_day);
   EXPECT_NEAR(days_left(), 10, 0.01);
   EXPECT_TRUE(outlook().fills_soon);
+}
+
+TEST_F(Forecast, TheWarningOfABurstEndsInTheRestThatFollows) {
+  publish(20s, gigabyte_a_day, 1s);
+  EXPECT_TRUE(outlook().fills_soon);
+  now += 2min;
+  EXPECT_FALSE(outlook().fills_soon);
+}
+
+TEST_F(Forecast, ThePaceHoldsUntilTheNextSnapshotIsDue) {
+  publish(1min, 10 * gigabyte_a_day);
+  now += 30s;
+  EXPECT_NEAR(days_left(), 10, 0.01);
 }
 
 TEST_F(Forecast, ItFollowsTheInodesWhereTheyRunOutFirst) {

@@ -26,7 +26,17 @@ Tcp::acceptor listen_for_peers(asio::io_context& loop, const Address& address) {
   if (address.is_loopback()) {
     return {loop, *Tcp::resolver(loop).resolve(address.host, std::to_string(address.port), {}).begin()};
   }
-  // The name that peers use may be a gateway's, or resolve to loopback on this machine.
+  error_code is_a_name;
+  if (const asio::ip::address given = asio::ip::make_address(address.host, is_a_name); !is_a_name) {
+    try {
+      return {loop, {given, address.port}};
+    } catch (const boost::system::system_error& error) {
+      if (error.code() != boost::system::errc::address_not_available) {
+        throw;
+      }
+    }
+  }
+  // The address is a gateway's, or it is a name, which may move or resolve to loopback on this machine.
   Tcp::acceptor acceptor(loop);
   if (error_code no_ipv6; acceptor.open(Tcp::v6(), no_ipv6)) {
     return {loop, {Tcp::v4(), address.port}};
