@@ -1023,6 +1023,8 @@
 - [A forecast changed another load in a new model](studies/forecast-changes-the-wrong-load-in-a-new-model.md)
 - [A forecast for an idle node is ignored](studies/forecast-for-an-idle-node-is-ignored.md): If a UCTE node draws 0 MW in the snapshot, a forecast of its load is confirmed and has no effect.
 - [A forecast without rows counted as one](studies/forecast-without-rows-counts-as-a-forecast.md)
+- [A study with another was judged without that one's changes](studies/joint-study-is-judged-without-its-layers.md)
+- [Neighbours' studies pushed out a center's own](studies/neighbours-studies-push-out-a-centers-own.md)
 - [New clients sent an unknown field](studies/new-clients-send-an-unknown-field.md)
 - [A forecast was read by a later model](studies/old-forecast-takes-a-later-model.md)
 - [Sound studies failed beside a neighbour on 0.7.0](studies/old-neighbour-gets-sound-studies-refused.md)

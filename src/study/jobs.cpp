@@ -1,6 +1,7 @@
 #include "study/jobs.hpp"
 
 #include <algorithm>
+#include <deque>
 #include <ranges>
 
 #include "study/sharing.hpp"
@@ -594,20 +595,44 @@ void Jobs::finish(Job& job, EndTag chosen, Outcome outcome) {
   }
 }
 
+// Whoever has most gives way, so nobody's studies push out another's few. Each keeps its newest result, however large.
 void Jobs::forget_oldest() {
+  struct Account {
+    std::deque<const Job*> ended;  ///< Oldest first, and without that result.
+    std::size_t bytes = 0;
+    bool has_result = false;
+  };
+  const auto size_of = [](const Job& job) {
+    return job.study.outcome->ByteSizeLong() + job.study.order->changes().size();
+  };
+  std::map<std::pair<bool, std::uint32_t>, Account> accounts;  // Of the estimates, this center and each other asker.
   int count = 0;
   std::size_t bytes = 0;
-  for (auto next = jobs_.end(); next != jobs_.begin();) {
-    if (const Outcome& outcome = (--next)->study.outcome) {
-      // The newest stays, however large.
-      const bool is_over = count++ >= most_kept || bytes > most_kept_bytes;
-      bytes += outcome->ByteSizeLong() + next->study.order->changes().size();
-      if (is_over) {
-        forgotten_up_to_rank_ = std::max(forgotten_up_to_rank_, rank_of(*next->study.order));
-        by_id_.erase(next->study.id());
-        next = jobs_.erase(next);
-      }
+  for (const Job& job : jobs_ | std::views::reverse) {
+    Account& account = accounts[{job.study.order->automatic(), job.study.order->asker()}];
+    count += job.study.outcome ? 1 : 0;
+    if (job.study.outcome && (job.study.has_failed() || std::exchange(account.has_result, true))) {
+      account.ended.push_front(&job);
+      const std::size_t size = size_of(job);
+      account.bytes += size;
+      bytes += size;
     }
+  }
+  for (; count > most_kept || bytes > most_kept_bytes; --count) {
+    const auto held = [&](const auto& each) {
+      return count > most_kept ? each.second.ended.size() : each.second.bytes;
+    };
+    Account& largest = std::ranges::max_element(accounts, {}, held)->second;
+    if (largest.ended.empty()) {
+      return;
+    }
+    const Job* oldest = largest.ended.front();
+    largest.ended.pop_front();
+    largest.bytes -= size_of(*oldest);
+    bytes -= size_of(*oldest);
+    forgotten_up_to_rank_ = std::max(forgotten_up_to_rank_, rank_of(*oldest->study.order));
+    by_id_.erase(oldest->study.id());
+    jobs_.remove_if([oldest](const Job& each) { return &each == oldest; });
   }
 }
 

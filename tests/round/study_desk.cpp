@@ -127,6 +127,10 @@ void StudyDesk::take(CenterId center, const Study& study, bool had_ended) {
     EXPECT_EQ(study.outcome->tag(), seen.study.outcome->tag()) << "a study has two ends";
   } else {
     seen.study = study;
+    if (study.order->has_title()) {
+      EXPECT_EQ(shared_ends_.try_emplace(study.id(), study.outcome->tag()).first->second, study.outcome->tag())
+          << "a shared study has another end at another center";
+    }
     world_.count(peer::StudyFailure_Name(study.outcome->failure()));
     if (study.is_done() && study.is_advisory()) {
       world_.count("advisory study done");

@@ -54,6 +54,7 @@ class StudyDesk {
   int orders_ = 0;
   std::map<CenterId, std::uint64_t> confirmed_forecasts_;
   std::map<CenterId, std::map<study::StudyId, Seen>> seen_;
+  std::map<study::StudyId, std::uint64_t> shared_ends_;  ///< Their tags.
   bool may_lose_forecasts_ = false;
 };
 

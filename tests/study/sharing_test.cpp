@@ -151,6 +151,24 @@ TEST(SharedStudy, IsDoneAtEveryReplicaAsSoonAsItsAskerSaysSo) {
   }
 }
 
+TEST(SharedStudy, PushesOutOnlyItsAskersOwn) {
+  StudiedFederation federation;
+  center::StudyOrder order = of_all_outages(1);
+  order.set_all_outages(false);
+  const std::vector<StudyId> own{federation.run(order).id(), federation.run(order).id()};
+  order.set_title("Many");
+  const StudyId oldest = run_at(federation, {second, 0}, order).id();
+  for (int count = 0; count < 500; ++count) {
+    federation.world().run_for(500ms);
+    ASSERT_TRUE(run_at(federation, {second, 0}, order).is_done());
+  }
+  federation.world().run_for(1s);
+  for (const ReplicaId reader : federation.membership().replicas_of(first)) {
+    EXPECT_TRUE(federation.ended(reader, own.front()).is_done() && federation.ended(reader, own.back()).is_done());
+    EXPECT_FALSE(federation.ended(reader, oldest).order);
+  }
+}
+
 TEST(SharedStudy, OutlastsTheDelegateThatHasJustConfirmedIt) {
   StudiedFederation federation;
   const Study study = federation.run(shared_by(federation, first));

@@ -1,5 +1,6 @@
 """What a study makes of forecasts and changes, and what it says of them."""
 
+import json
 from types import SimpleNamespace
 
 import pandas as pd
@@ -121,3 +122,13 @@ def test_differences_tell_of_lost_load_and_of_outages_that_were_not_assessed(tow
     printed = town.command("study", 2, 2, "--absent", "area-1").stdout
     assert "not assessed" in printed
     assert "had a solution" not in printed
+
+
+def test_changes_are_judged_on_top_of_the_earlier_ones(stage):
+    town = stage(TOWN, [])
+    town.publish()
+    beneath = {"with": town.study(1, changes=rows_text("gen,1,pmax,5000"), share="Larger")["study"]}
+    ends = [town.study(1, changes=rows_text(f"gen,1,pmin,{mw}"), **beneath) for mw in (2500, 5500)]
+    assert [end["reason"] or end["state"] for end in ends] == ["done", "bad_readings"]
+    order = {"snapshot": 1, "changes": rows_text("gen,9,pmin,0"), **beneath}
+    assert town[1].call("POST", "/v1/studies", json.dumps(order).encode()).status == 400

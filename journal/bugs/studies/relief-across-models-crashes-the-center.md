@@ -12,6 +12,7 @@ moving that order to the other snapshot, whose model was shorter.
 it in the model that it solves, or fails as `bad_readings` with that name, and the outcome keeps the position beside its own model.
 
 **The same mistake elsewhere.** An order's other references are texts or keys, which each attempt resolves already. The positions in a peer's
-confirmation are checked. A study that is found only on disk after a restart [is not begun again](confirmed-study-vanishes.md), so it cannot end the replicas in a loop.
+confirmation are checked. Clp aborted the process on a cost of 1e30 or NaN, and on a row's bound of 1e101, when given those directly.
+`LinearProgram` now has no solution with any such number, though no relief is known to make one. A study that is found only on disk after a restart [is not begun again](confirmed-study-vanishes.md), so it cannot end the replicas in a loop.
 
-**Tests.** `tests/study/test_relief_across_models.py`, and `Relief.OfAnElementThatTheModelLacksFailsByName`.
+**Tests.** `tests/study/test_relief_across_models.py`, `Relief.OfAnElementThatTheModelLacksFailsByName` and `tests/solver/linear_program_test.cpp`.

@@ -133,7 +133,7 @@ std::string describe_lack(const study::Study& study, const Membership& membershi
     case peer::STUDY_FAILURE_BAD_READINGS:
       return fmt::format(
           "the forecast {}of {} does not fit its model and readings in this study, and must be given again",
-          study.order->layers().empty() ? "" : "or the sum of the changes ", centers);
+          study::has_changes(*study.order) ? "or the sum of the changes " : "", centers);
     case peer::STUDY_FAILURE_UNKNOWN_ELEMENT:
       return fmt::format("the model of snapshot {} has no single \"{}\" to relieve", study.order->snapshot(),
                          study.order->relieve().element());

@@ -99,7 +99,6 @@ void add_relief(const ReliefRequest& asked, const solver::AreaSolver& solver, ce
 }
 
 center::StudyOrder order_for(const StudyRequest& request, const study::Study& beneath, study::Inputs inputs) {
-  inputs.apply(request.changes, "changes");
   center::StudyOrder order;
   order.set_id(raw(request.id.value_or(study::StudyId{})));
   order.set_snapshot(raw(request.snapshot));
@@ -121,6 +120,14 @@ center::StudyOrder order_for(const StudyRequest& request, const study::Study& be
   }
   if (beneath.order) {
     lay_on(beneath, order);
+  }
+  // On top of a forecast or earlier changes, only the attempt has all that must be judged together.
+  const bool has_own_layer =
+      std::ranges::count(order.layers(), raw(inputs.solver->center()), &peer::StudyLayer::center) > 0;
+  if (!has_own_layer && !order.has_forecast_for_us()) {
+    inputs.apply(request.changes, "changes");
+  } else if (!request.changes.empty()) {
+    grid::read_changes(request.changes, "changes", inputs.solver->model().grid);
   }
   if (request.relieve) {
     add_relief(*request.relieve, *inputs.solver, order);

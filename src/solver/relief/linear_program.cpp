@@ -1,7 +1,9 @@
 #include "solver/relief/linear_program.hpp"
 
 #include <ClpSimplex.hpp>
+#include <CoinError.hpp>
 #include <algorithm>
+#include <cmath>
 
 namespace tieline::solver {
 namespace {
@@ -9,9 +11,8 @@ namespace {
 /// Far more than a plan takes. It bounds the work without a clock.
 constexpr int most_pivots = 100'000;
 
-double finite(double bound) {
-  return std::clamp(bound, -COIN_DBL_MAX, COIN_DBL_MAX);
-}
+/// Clp aborts the process on a cost, or a bound that binds, from 1e25 on.
+constexpr double largest_number = 1e20;
 
 }  // namespace
 
@@ -20,6 +21,16 @@ struct LinearProgram::Additions {
   std::vector<double> row_lows, row_highs, values;
   std::vector<int> columns;
   std::vector<CoinBigIndex> row_starts{0};
+
+  bool are_usable = true;  ///< All numbers so far, also those that have been moved.
+
+  double coefficient(double value) { return usable(std::abs(value) < largest_number) ? value : 0; }
+  double lower(double bound) { return usable(bound < largest_number) ? std::max(bound, -COIN_DBL_MAX) : 0; }
+  double upper(double bound) { return -lower(-bound); }
+  bool usable(bool is_this_one) {
+    are_usable = are_usable && is_this_one;
+    return is_this_one;
+  }
 
   void move_to(ClpSimplex& simplex) {
     if (!costs.empty()) {
@@ -31,7 +42,7 @@ struct LinearProgram::Additions {
       simplex.addRows(static_cast<int>(row_lows.size()), row_lows.data(), row_highs.data(), row_starts.data(),
                       columns.data(), values.data());
     }
-    *this = {};
+    *this = {.are_usable = are_usable};
   }
 };
 
@@ -48,32 +59,38 @@ LinearProgram::LinearProgram(std::span<const double> costs)
 LinearProgram::~LinearProgram() = default;
 
 int LinearProgram::add_column(double cost, double low, double high) {
-  added_->costs.push_back(cost);
-  added_->column_lows.push_back(finite(low));
-  added_->column_highs.push_back(finite(high));
+  added_->costs.push_back(added_->coefficient(cost));
+  added_->column_lows.push_back(added_->lower(low));
+  added_->column_highs.push_back(added_->upper(high));
   return simplex_->numberColumns() + static_cast<int>(added_->costs.size()) - 1;
 }
 
 void LinearProgram::set_bounds(int column, double low, double high) {
-  simplex_->setColumnBounds(column, finite(low), finite(high));
+  simplex_->setColumnBounds(column, added_->lower(low), added_->upper(high));
 }
 
 int LinearProgram::add_row(std::span<const Entry> entries, double low, double high) {
   for (const auto& [column, value] : entries) {
     added_->columns.push_back(column);
-    added_->values.push_back(value);
+    added_->values.push_back(added_->coefficient(value));
   }
   added_->row_starts.push_back(static_cast<CoinBigIndex>(added_->values.size()));
-  added_->row_lows.push_back(finite(low));
-  added_->row_highs.push_back(finite(high));
+  added_->row_lows.push_back(added_->lower(low));
+  added_->row_highs.push_back(added_->upper(high));
   return simplex_->numberRows() + static_cast<int>(added_->row_lows.size()) - 1;
 }
 
 // Unlike initialSolve, this installs no signal handler.
 bool LinearProgram::solve() {
   added_->move_to(*simplex_);
-  simplex_->dual();
-  return simplex_->isProvenOptimal();
+  try {
+    if (added_->are_usable) {
+      simplex_->dual();
+    }
+  } catch (const CoinError&) {  // It is no std::exception.
+    added_->are_usable = false;
+  }
+  return added_->are_usable && simplex_->isProvenOptimal();
 }
 
 double LinearProgram::value(int column) const {

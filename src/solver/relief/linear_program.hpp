@@ -30,7 +30,7 @@ class LinearProgram {
   void set_bounds(int column, double low, double high);
   int add_row(std::span<const Entry> entries, double low, double high);
 
-  /// Finds the least cost, from the last basis. False if there is none.
+  /// Finds the least cost, from the last basis. False if there is none, or some number is too large or no number.
   [[nodiscard]] bool solve();
   [[nodiscard]] double value(int column) const;
   [[nodiscard]] double cost() const;
