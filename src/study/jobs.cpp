@@ -82,14 +82,26 @@ Jobs::Job& Jobs::add(const center::StudyOrder& order) {
   return job;
 }
 
+// Results come only from a replica that has the whole order, and with it.
+void Jobs::complete(Job& job, const center::StudyOrder& order) {
+  if (job.study.order->lacks_changes() && !order.changes().empty()) {
+    center::StudyOrder whole = *job.study.order;
+    whole.clear_lacks_changes();
+    whole.set_changes(order.changes());
+    job.study.order = share(std::move(whole));
+  }
+}
+
 Jobs::Job& Jobs::adopt(const center::StudyOrder& order, std::uint32_t source) {
   if (Job* known = job_of(StudyId{order.id()})) {
-    if (place(order) < place(*known->study.order)) {  // Two replicas have ordered the same study.
+    complete(*known, order);
+    // Two replicas have ordered the same study.
+    if (place(order) < place(*known->study.order) && order.lacks_changes() == known->study.order->lacks_changes()) {
       known->study.order = dated(order);
       jobs_.sort(
           [](const Job& left, const Job& right) { return place(*left.study.order) < place(*right.study.order); });
     }
-    if (known->state == State::recalled) {
+    if (known->state == State::recalled && !known->study.order->lacks_changes()) {
       known->state = State::following;
       call_for_outcome(*known, source);
     }
@@ -313,7 +325,7 @@ center::ListedStudy Jobs::listing_of(const Job& job) const {
 void Jobs::describe(const Job& job, const center::SiblingStudyRequest& request,
                     center::SiblingStudyResponse& response) {
   *response.mutable_order() = *job.study.order;
-  if (job.state != State::recalled) {
+  if (job.study.outcome || (job.state != State::recalled && !job.study.order->lacks_changes())) {
     *response.add_listed() = listing_of(job);
   }
   response.set_conducts((job.state == State::queued || job.state == State::conducting || job.state == State::ending) &&
@@ -333,6 +345,9 @@ void Jobs::give_outcome(const Job& job, EndTag chosen, const Duty& duty) {
   if (duty.from() != host_.self) {
     center::SiblingStudyResponse response;
     response.set_chosen(chosen);
+    if (duty->study().conduct().lacks_changes()) {
+      *response.mutable_order() = *job.study.order;
+    }
     if (job.study.outcome && !job.holders.contains({duty.from(), chosen})) {
       *response.mutable_outcome() = *job.study.outcome;
     }
@@ -367,6 +382,9 @@ void Jobs::conduct_queued() {
     }
     if (job.study.order->has_asker()) {
       ask_for_end(job);
+    } else if (job.study.order->lacks_changes()) {
+      job.state = State::recalled;
+      interrupt_unless_a_sibling_knows(job);
     } else if (runtime_.now() < job.deadline &&
                (job.study.order->automatic() ? !is_unsettled() : of_its_kind < most_conducted)) {
       ++of_its_kind;
@@ -469,6 +487,7 @@ void Jobs::take_outcome(StudyId id, const Result& reply) {
   if (job == nullptr || job->state == State::finished) {
     return;
   }
+  complete(*job, told.order());
   if (told.chosen() != 0) {
     told.has_outcome() ? finish(*job, told.chosen(), reply.keep(told.outcome())) : conclude(*job, told.chosen());
   }
@@ -555,6 +574,7 @@ void Jobs::conclude(Job& job, EndTag chosen) {
   ask_siblings(host_, *job.ending_scope, request, [this, &job, chosen](const std::vector<Result>& replies) {
     for (const Result& reply : replies) {
       if (reply->study().outcome().tag() == chosen) {
+        complete(job, reply->study().order());
         finish(job, chosen, reply.keep(reply->study().outcome()));
         return;
       }

@@ -102,6 +102,8 @@ class Jobs {
   [[nodiscard]] Order dated(center::StudyOrder order) const;
   [[nodiscard]] center::StudyOrder as_newest(center::StudyOrder order) const;
   Job& add(const center::StudyOrder& order);
+  /// Gives it the order's changes, if it lacks them.
+  static void complete(Job& job, const center::StudyOrder& order);
   /// Unless it is known. `source` is the replica to call for its outcome.
   Job& adopt(const center::StudyOrder& order, std::uint32_t source);
   void call_for_outcome(Job& job, std::uint32_t source);

@@ -29,9 +29,12 @@ void SavedOrders::watch(const std::function<void(const center::StudyOrder&)>& fo
 
 // As with the study's end, a write counts though no ledger has witnessed it.
 void SavedOrders::save(const center::StudyOrder& order, const std::function<void(bool)>& done) {
+  center::StudyOrder brief = order;
+  brief.set_lacks_changes(order.lacks_changes() || !order.changes().empty());
+  brief.clear_changes();
   center::Note note;
   note.set_version(1);
-  note.set_value(order.SerializeAsString());
+  note.set_value(brief.SerializeAsString());
   store_.write_note(key_of(StudyId{order.id()}), std::move(note), scope_.guard([done](store::Saved saved) {
     done(saved == store::Saved::yes || saved == store::Saved::unwitnessed);
   }));

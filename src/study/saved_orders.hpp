@@ -9,7 +9,8 @@
 namespace tieline::study {
 
 /// The orders that clients have given, as notes of the store, until their studies have ended. So a study that was
-/// accepted gets an end, though all replicas that knew of it have restarted.
+/// accepted gets an end, though all replicas that knew of it have restarted. Their changes may be large, and are
+/// left out.
 class SavedOrders {
  public:
   SavedOrders(Runtime& runtime, store::ReplicatedStore& store) : store_(store), scope_(runtime) {}

@@ -11,7 +11,8 @@ void find_rest(const Context& context, const Scope& scope, std::uint64_t snapsho
   }
   const StudyId next = ids[found.orders.size()];
   context.find(next, scope.guard([=, &context, &scope](const Study& study, bool all_answered) mutable {
-    if (study.order && study.order->has_title() && !study.order->has_asker() && study.order->snapshot() == snapshot) {
+    if (study.order && study.order->has_title() && !study.order->has_asker() && !study.order->lacks_changes() &&
+        study.order->snapshot() == snapshot) {
       found.orders.push_back(study.order);
       find_rest(context, scope, snapshot, ids, found, done);
     } else {

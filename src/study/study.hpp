@@ -21,7 +21,7 @@ using Outcome = std::shared_ptr<const center::StudyOutcome>;
 
 /// Of this center or any other.
 inline bool has_changes(const center::StudyOrder& order) {
-  return !order.changes().empty() || !order.layers().empty();
+  return !order.changes().empty() || order.lacks_changes() || !order.layers().empty();
 }
 
 struct Study {

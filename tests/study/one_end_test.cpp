@@ -14,6 +14,7 @@ using List = std::optional<std::vector<Study>>;
 
 constexpr ReplicaId sibling{first, 1};
 constexpr ReplicaId last{first, 2};
+constexpr const char* no_rows = "table,element,field,value\n";
 
 void isolate(StudiedFederation& federation, ReplicaId id) {
   std::vector<ReplicaId> others = federation.membership().replicas();
@@ -107,13 +108,15 @@ TEST(OneEnd, ThatAllItsHoldersHaveForgottenIsNotReplacedByAnother) {
 }
 
 TEST(OneEnd, ComesThoughAllThatKnewTheOrderHaveRestarted) {
-  for (const bool is_one_away : {false, true}) {
+  for (const auto& [is_one_away, changes] : {std::pair(false, ""), {true, ""}, {false, no_rows}, {true, no_rows}}) {
     StudiedFederation federation;
+    center::StudyOrder order = of_all_outages(1);
+    order.set_changes(changes);
     federation.each_replica_of(second, &Machine::pause);
     if (is_one_away) {
       isolate(federation, last);
     }
-    const StudyId id = federation.start(asker, of_all_outages(1));
+    const StudyId id = federation.start(asker, order);
     ASSERT_NE(id, StudyId());
     federation.each_replica_of(first, &Machine::crash);
     federation.each_replica_of(first, &Machine::restart);
@@ -127,7 +130,25 @@ TEST(OneEnd, ComesThoughAllThatKnewTheOrderHaveRestarted) {
       EXPECT_THAT(study.outcome->failure(),
                   ::testing::AnyOf(peer::STUDY_FAILURE_INTERRUPTED, peer::STUDY_FAILURE_NONE));
       EXPECT_THAT(listed(federation, reader), ElementsAre(id));
+      EXPECT_EQ(has_changes(*study.order), has_changes(order));
+      EXPECT_TRUE(study.has_failed() || study.order->changes() == changes);
     }
+  }
+}
+
+TEST(OneEnd, HasItsChangesAtReplicasThatHaveRestartedInTurn) {
+  StudiedFederation federation;
+  federation.each_replica_of(second, &Machine::pause);
+  center::StudyOrder order = of_all_outages(1);
+  order.set_changes(no_rows);
+  const StudyId id = federation.start(asker, order);
+  restart(federation, asker);
+  restart(federation, sibling);
+  federation.each_replica_of(second, &Machine::resume);
+  for (const ReplicaId reader : {asker, sibling, last}) {
+    const Study study = federation.ended(reader, id);
+    ASSERT_TRUE(study.is_done());
+    EXPECT_EQ(study.order->changes(), no_rows);
   }
 }
 

@@ -9,9 +9,11 @@
 **Fix.** The order is a note of the store before it is confirmed, and each replica frees that note's value when the study has ended. A
 replica that finds such a note and no study asks its siblings. If one has the study in memory, it goes on. Otherwise it ends as `interrupted`.
 
-**Weighed.** With the whole order on disk, the study could simply begin again. But a study that ends its replicas, as
-[one relief did](relief-across-models-crashes-the-center.md), would then do so after every restart. A short row without the changes
-would be smaller, but a sibling that returns with the results needs the whole order beside them.
+**Weighed.** The study could simply begin again from its note. But one that ends its replicas, as
+[a relief did](relief-across-models-crashes-the-center.md), would then do so after every restart.
+
+**What failed.** My first note had the whole order. The largest body that a study may have then took a replica to 1.7 GB, where
+`test_the_largest_bodies` allows 1.4. So the changes are left out, and a replica gets them back from any sibling that still has them.
 
 **Cost.** An order waits for one synced write at a majority, and needs room on their disks. Each study leaves one more small row.
 

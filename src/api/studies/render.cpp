@@ -52,7 +52,7 @@ std::set<std::uint32_t> centers_with_changes(const center::StudyOrder& order, Ce
   for (const peer::StudyLayer& layer : order.layers()) {
     centers.insert(layer.center());
   }
-  if (!order.changes().empty()) {
+  if (!order.changes().empty() || order.lacks_changes()) {
     centers.insert(raw(own));
   }
   return centers;
