@@ -16,8 +16,8 @@ using grid::Field;
 using grid::Table;
 
 /// By center::ReliefPlan::Setback.
-constexpr std::array<std::optional<std::string_view>, 4> setbacks = {std::nullopt, "no_solution", "lost_load",
-                                                                     "other_stage"};
+constexpr std::array<std::optional<std::string_view>, 6> setbacks = {std::nullopt,  "no_solution",    "lost_load",
+                                                                     "other_stage", "other_controls", "search_ended"};
 
 class ReliefWriter {
  public:

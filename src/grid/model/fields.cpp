@@ -7,6 +7,7 @@
 #include <span>
 
 #include "base/malformed.hpp"
+#include "grid/model/curves.hpp"
 #include "grid/model/dc_lines.hpp"
 #include "grid/model/equipment.hpp"
 #include "grid/model/idle_devices.hpp"
@@ -156,30 +157,6 @@ void divide_pools(std::span<const UnitControl> controls, std::span<const Generat
       unit.pmin_mw = unit.pg_mw + share * (pool.least_mw - pool.made_mw);
       unit.pmax_mw = unit.pg_mw + share * (pool.most_mw - pool.made_mw);
     }
-  }
-}
-
-/// A curve is linear between its points, and flat beyond its ends.
-void read_curves(std::span<const CurvePoint> points, std::vector<Generator>& units) {
-  std::vector<std::pair<const CurvePoint*, const CurvePoint*>> nearest(points.empty() ? 0 : units.size());
-  for (const CurvePoint& point : points) {
-    auto& [below, above] = nearest[point.generator];
-    if (point.p_mw <= units[point.generator].pg_mw) {
-      below = below == nullptr || point.p_mw > below->p_mw ? &point : below;
-    } else {
-      above = above == nullptr || point.p_mw < above->p_mw ? &point : above;
-    }
-  }
-  for (std::size_t index = 0; index < nearest.size(); ++index) {
-    const auto [below, above] = nearest[index];
-    if (below == nullptr && above == nullptr) {
-      continue;
-    }
-    const CurvePoint& low = below != nullptr ? *below : *above;
-    const CurvePoint& high = above != nullptr ? *above : *below;
-    const double share = &low == &high ? 0 : (units[index].pg_mw - low.p_mw) / (high.p_mw - low.p_mw);
-    units[index].qmin_mvar = std::lerp(low.qmin_mvar, high.qmin_mvar, share);
-    units[index].qmax_mvar = std::lerp(low.qmax_mvar, high.qmax_mvar, share);
   }
 }
 

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "grid/model/equipment.hpp"
 #include "solver/relief/draws.hpp"
 #include "solver/relief/limits.hpp"
 #include "solver/relief/solved_area.hpp"
@@ -28,6 +29,14 @@ struct Control {
   double up = no_range;
   std::vector<Step> steps;
   std::int32_t position = 0;  ///< Among those.
+
+  /// Of a setpoint whose plant is at a limit, and which counts from the voltage at which the plant leaves that.
+  struct Release {
+    double stated = 0;  ///< It stays so while it has not moved.
+    double q_by_vm = 0;
+  };
+  std::optional<Release> release;
+  std::vector<grid::CurvePoint> curve;  ///< Of a unit's schedule. A limit that the snapshot states is flat in it.
 
   /// A unit's row, or a branch's number.
   std::int32_t place = 0;
@@ -55,6 +64,9 @@ struct Effect {
 
 /// By control. It is unset for one that is dark or lost, or sets nothing while a plant is in its limit state.
 std::vector<std::optional<Effect>> effects_in(const LinearIsland& island, std::span<const Control> controls);
+
+/// By control: the plant whose setpoint it is, if that stands at a reactive limit.
+std::vector<std::optional<Node>> limited_plants_of(const LinearIsland& island, std::span<const Control> controls);
 
 /// Of a unit's schedule or setpoint, or of a shunt. Both count from the control's own value, in its field's unit.
 struct ControlMove {

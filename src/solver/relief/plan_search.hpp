@@ -96,6 +96,8 @@ class PlanSearch {
   /// Takes the states after the last moves that were tried. False if those went too far.
   bool advance(Course& course, States states) const;
   [[nodiscard]] center::ReliefPlan::Setback harm_in(const SolvedArea& trial, const States& states) const;
+  /// Of a search that has not cured.
+  void explain(center::ReliefPlan& plan) const;
   void join(States& states) const;
   [[nodiscard]] static Standings standings_of(const State& state);
   [[nodiscard]] Trial judged(const States& states, std::vector<double> moves) const;
@@ -113,6 +115,7 @@ class PlanSearch {
   std::array<SolvedArea::Loss, 2> losses_;
   Course course_;
   Limit relieved_;
+  std::vector<Control> controls_;
   std::vector<Lever> levers_;
   std::vector<Standings> before_;  ///< By state.
   double first_excess_ = 0;

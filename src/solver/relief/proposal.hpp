@@ -33,6 +33,10 @@ struct Lever {
 std::vector<Lever> levers_for(const Limit& relieved, const LinearIsland& island, const LinearIsland& base_case,
                               std::span<const Control> controls);
 
+/// The fields of the controls that are no levers and no loads, and which would lessen the excess.
+std::vector<grid::Field> unused_fields(const Limit& relieved, const LinearIsland& island,
+                                       std::span<const Control> controls, std::span<const Lever> levers);
+
 /// What a plan must keep to in one state.
 struct PlanTerms {
   struct Kept {
