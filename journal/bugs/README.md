@@ -964,6 +964,7 @@
 - [Nothing said that one disk had the only copy after a takeover](storage/takeover-leaves-one-copy.md)
 - [A takeover lost the center's model, and named only some solutions](storage/takeover-loses-a-model-unannounced.md)
 - [A takeover overlooked that the backup replica's archive was out of reach](storage/takeover-overlooks-an-archive-out-of-reach.md)
+- [A takeover's time grows with the history](storage/takeover-time-grows-with-the-history.md)
 - [A tie was confirmed by a writer whose store heard of the refusal late](storage/tie-is-confirmed-by-a-writer-that-hears-late.md)
 - [A rival that was told "tied" was confirmed afterwards](storage/tied-rival-is-confirmed-afterwards.md)
 - [Uneven archives stopped all expiry](storage/uneven-archives-stop-all-expiry.md)

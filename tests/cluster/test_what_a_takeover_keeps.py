@@ -1,5 +1,6 @@
 """Standbys and restored disks are a majority of new disks. They erase nothing, and the old site grants nothing."""
 
+import secrets
 import shutil
 import subprocess
 from pathlib import Path
@@ -7,11 +8,12 @@ from pathlib import Path
 import pytest
 from deployment import Deployment
 from namespaces import in_namespaces, mount_disk
-from open_bugs import within
+from open_bugs import open_bug, promised, within
 from studying import counted
 from test_two_sites import TwoSites
 
-from harness.replica import wait_until
+from harness.replica import at_once, wait_until
+from history import machines
 
 FEW_SOLUTIONS = "\n[retention]\nsolution_gb = 0.00003\n"
 LAST = 16
@@ -240,3 +242,22 @@ def test_a_standby_follows_a_backup_replica_that_moves(program, tmp_path):
         for each in offices:
             program.succeed("approve", each, draft)
         sites.await_readiness()
+
+
+@open_bug("takeover-time-grows-with-the-history")
+@in_namespaces
+def test_a_takeover_does_not_wait_for_the_audit_log_to_be_copied(program, tmp_path):
+    def lengthen_the_log(replica):
+        for _ in range(8000):
+            replica.call("PUT", f"/v1/snapshots/0?measured_at={secrets.token_hex(100)}")
+
+    with TwoSites(program, tmp_path).running() as sites:
+        at_once(sites.primary, lengthen_the_log)
+        sites.start(sites.standbys)
+        sites.await_readiness()
+        sites.kill(*sites.primary)
+        for standby in sites.standbys:  # The log then takes over a minute.
+            link = f"ip saddr {machines.address(sites.backup.index)} ip daddr {machines.address(standby.index)}"
+            subprocess.run(["nft", f"add rule ip faults loss {link} limit rate over 20 kbytes/second drop"], check=True)
+        sites.backup.succeed("POST", "/v1/takeover?accept_loss=true")
+        promised(within(30, sites.backup.is_healthy), "the standbys serve only once they have every entry")
