@@ -12,3 +12,7 @@
 **Cure.** A federation that is no crowd could do without hubs altogether, so it connects directly at the first such review. The mean time of the refusal fell from 3.4 s to 2.6.
 
 **What remains.** On a hundredth of a core, 2 of those 160 runs are still late. The guarantees say that a shortage of CPU may do that.
+
+**Tried again for 0.10.0,** when a row more at each start shifted the test onto such a run. With the hub paused in the last second before the deadline, on a hundredth
+of a core, 5 of 160 runs were late. In the one that was traced, no replica reached another center until 2.4 s after the deadline. Connecting as soon as the last hub
+is given up, and not at the next review, made 104 of those 160 late. That was not explained, and was taken out.
