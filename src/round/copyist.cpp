@@ -9,7 +9,7 @@ void Copyist::take(center::RelayedManifest relayed) {
   }
   whole_.fetch([this](const auto&) {
     make_bundle(
-        site_, solve_, manifests_,
+        site_, solve_, equivalents_, manifests_,
         [this](store::Bundle bundle) {
           solve_.host.outbox.count("seal_rebuilt");
           bundle_.set(share(share(std::move(bundle))));

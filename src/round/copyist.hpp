@@ -11,7 +11,8 @@ namespace tieline::round {
 /// already. The seal then need not cross a slow link while all centers wait. If this fails, the store sends it.
 class Copyist {
  public:
-  Copyist(const Site& site, const Solve& solve, WholeResult& whole) : site_(site), solve_(solve), whole_(whole) {}
+  Copyist(const Site& site, const Solve& solve, WholeResult& whole, Equivalents& equivalents)
+      : site_(site), solve_(solve), whole_(whole), equivalents_(equivalents) {}
 
   void take(center::RelayedManifest relayed);
   void rebuild(store::Rebuilt done);
@@ -22,6 +23,7 @@ class Copyist {
   const Site& site_;
   const Solve& solve_;
   WholeResult& whole_;
+  Equivalents& equivalents_;
   Manifests manifests_;
   Later<std::shared_ptr<const store::Bundle>> bundle_;  ///< Null if a detail is gone.
 };

@@ -16,39 +16,73 @@ int x_count_of(const peer::Equivalent& equivalent) {
 
 }  // namespace
 
-void Equivalents::gather(std::uint32_t fetchers, const std::function<void(All)>& done) {
-  const SolveHost& host = solve_.host;
-  const std::size_t wanted = host.membership.centers.size() - 1;
-  if (wanted == 0) {
+void Equivalents::await(const std::vector<CenterId>& authors, const std::function<void(All)>& done) {
+  if (authors.empty()) {
     done({});
     return;
   }
   const auto all = std::make_shared<All>();
+  for (const CenterId author : authors) {
+    known_[author].when([all, wanted = authors.size(), done, author](const auto& forms) {
+      all->emplace(author, forms->whole);
+      if (all->size() == wanted) {
+        done(std::move(*all));
+      }
+    });
+  }
+}
+
+void Equivalents::request(CenterId author, std::vector<Calls::Call>& calls) {
+  const ReplicaId self = solve_.host.self;
+  if (known_[author].get()) {
+    return;
+  }
+  if (const std::uint32_t fetcher = fetcher_at(self.center, fetchers_, author); fetcher != self.index) {
+    calls.push_back(call_to({self.center, fetcher}, author));
+  } else if (known_[author].claim()) {
+    calls.push_back(call_to_source(author));
+  }
+}
+
+void Equivalents::gather(const std::function<void(All)>& done) {
+  const SolveHost& host = solve_.host;
+  has_requested_kept_ = true;
+  std::vector<CenterId> authors;
   std::vector<Calls::Call> calls;
   const std::optional<CenterId> delegate = delegate_of(host.self.center, *solve_.base);
   if (delegate) {
     calls.push_back(call_to_delegate(*delegate));
   }
   for (const Center& center : host.membership.centers) {
-    if (center.id == host.self.center) {
-      continue;
-    }
-    known_[center.id].when([all, wanted, done, id = center.id](const auto& forms) {
-      all->emplace(id, forms->whole);
-      if (all->size() == wanted) {
-        done(std::move(*all));
+    if (center.id != host.self.center) {
+      authors.push_back(center.id);
+      if (!delegate || !delegate_of(center.id, *solve_.base)) {
+        request(center.id, calls);
       }
-    });
-    if (delegate && delegate_of(center.id, *solve_.base)) {
-      continue;
-    }
-    if (const std::uint32_t fetcher = fetcher_at(host.self.center, fetchers, center.id); fetcher != host.self.index) {
-      calls.push_back(call_to({host.self.center, fetcher}, center.id));
-    } else if (known_[center.id].claim()) {
-      calls.push_back(call_to_source(center.id));
     }
   }
+  await(authors, done);
   solve_.gather(std::move(calls));
+}
+
+void Equivalents::gather_kept(const std::function<void(KeptEquivalents)>& done) {
+  const std::vector<CenterId> authors = kept_by(solve_.host.self.center, solve_.host.membership);
+  if (!std::exchange(has_requested_kept_, true)) {
+    std::vector<Calls::Call> calls;
+    for (const CenterId author : authors) {
+      request(author, calls);
+    }
+    solve_.gather(std::move(calls));
+  }
+  await(authors, done);
+}
+
+void Equivalents::inherit_kept(const Equivalents& earlier) {
+  for (const CenterId author : kept_by(solve_.host.self.center, solve_.host.membership)) {
+    if (const auto found = earlier.known_.find(author); found != earlier.known_.end() && found->second.get()) {
+      known_[author].set(found->second.get());
+    }
+  }
 }
 
 std::shared_ptr<const peer::Equivalent> Equivalents::earlier(CenterId author) const {

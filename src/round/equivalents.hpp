@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "round/keepers.hpp"
 #include "round/solve.hpp"
 
 namespace tieline::round {
@@ -15,8 +16,13 @@ class Equivalents {
 
   explicit Equivalents(const Solve& solve) : solve_(solve), earlier_(solve.host.last_equivalents) {}
 
-  /// The first `fetchers` replicas of this center divide the others among them.
-  void gather(std::uint32_t fetchers, const std::function<void(All)>& done);
+  /// So many of this center's first replicas divide the others among them. By default all do.
+  void set_fetchers(std::uint32_t fetchers) { fetchers_ = fetchers; }
+  void gather(const std::function<void(All)>& done);
+  /// Only those that this center seals.
+  void gather_kept(const std::function<void(KeptEquivalents)>& done);
+  /// From an attempt with the same base.
+  void inherit_kept(const Equivalents& earlier);
   void offer(peer::Equivalent own);
   /// A request for this center's, or for one that this replica passes on: to a sibling, or down a relay tree.
   void serve(const Duty& duty);
@@ -35,12 +41,16 @@ class Equivalents {
   [[nodiscard]] std::shared_ptr<const peer::Equivalent> earlier(CenterId author) const;
   void keep(CenterId author, Forms forms);
   void take(CenterId author, std::shared_ptr<const peer::Equivalent> given);
+  void request(CenterId author, std::vector<Calls::Call>& calls);
+  void await(const std::vector<CenterId>& authors, const std::function<void(All)>& done);
   Calls::Call call_to_delegate(CenterId delegate);
   Calls::Call call_to_source(CenterId author);
   Calls::Call call_to(ReplicaId holder, CenterId author);
 
   const Solve& solve_;
   All earlier_;
+  std::uint32_t fetchers_ = solve_.host.center().replicas;
+  bool has_requested_kept_ = false;
   solver::PerCenter<Later<Forms>> known_;
 };
 

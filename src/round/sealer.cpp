@@ -96,7 +96,7 @@ void Sealer::take(Job& job, CenterId owner, std::shared_ptr<const peer::NamedMan
 
 void Sealer::pack(Job& job) {
   make_bundle(
-      site_, solve_, job.manifests, [this, &job](store::Bundle bundle) { store(job, std::move(bundle)); },
+      site_, solve_, equivalents_, job.manifests, [this, &job](store::Bundle bundle) { store(job, std::move(bundle)); },
       [this](std::vector<solver::AnswerId> missing) {
         // An isolated replica cannot tell what its siblings hold.
         if (solve_.host.liveness.isolated() ||

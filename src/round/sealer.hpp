@@ -12,7 +12,8 @@ namespace tieline::round {
 /// Gathers every center's manifest, and syncs exactly the answers that they name on a majority of this center.
 class Sealer {
  public:
-  Sealer(const Site& site, const Solve& solve, WholeResult& whole) : site_(site), solve_(solve), whole_(whole) {}
+  Sealer(const Site& site, const Solve& solve, WholeResult& whole, Equivalents& equivalents)
+      : site_(site), solve_(solve), whole_(whole), equivalents_(equivalents) {}
 
   void serve(const Duty& duty);
 
@@ -35,6 +36,7 @@ class Sealer {
   const Site& site_;
   const Solve& solve_;
   WholeResult& whole_;
+  Equivalents& equivalents_;
   std::map<std::string, Job> jobs_;  ///< By the digests asked for.
 };
 

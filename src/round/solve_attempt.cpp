@@ -17,12 +17,13 @@ constexpr int snapshots_per_warm_start = 16;
 SolveAttempt::SolveAttempt(Site& site, Solve solve, const SolveAttempt* earlier)
     : solve_(std::move(solve)),
       batches_(solve_, owner_, site.settings.physics.settles, [this] { lead_.dispatch(); }),
-      sealer_(site, solve_, whole_),
-      copyist_(site, solve_, whole_) {
+      sealer_(site, solve_, whole_, equivalents_),
+      copyist_(site, solve_, whole_, equivalents_) {
   if (earlier != nullptr && earlier->solve_.stamp().base() == solve_.stamp().base()) {
     settled_.set(earlier->settled_.get());
     owner_.set(earlier->owner_.get());
     batches_.inherit(earlier->batches_);
+    equivalents_.inherit_kept(earlier->equivalents_);
   }
   settled_.when([this](const auto& settled) {
     solve_.area.open(solve_.scope.guard([this, settled](const auto& open) {
@@ -44,16 +45,17 @@ SolveAttempt::SolveAttempt(Site& site, Solve solve, const SolveAttempt* earlier)
   }
   // Hundreds of equivalents are too many to fetch only in case a sibling fails.
   solve_.area.open(solve_.scope.guard([this](const auto& open) {
-    fetchers_ = static_cast<std::uint32_t>(std::clamp<std::size_t>(open->solver->batch_count(), 1, fetchers_));
-    solve_.host.self.index < fetchers_ ? gather_equivalents() : prefetch_whole_result();
+    const std::size_t fetchers = std::clamp<std::size_t>(open->solver->batch_count(), 1, solve_.host.center().replicas);
+    equivalents_.set_fetchers(static_cast<std::uint32_t>(fetchers));
+    solve_.host.self.index < fetchers ? gather_equivalents() : prefetch_for_the_seal();
   }));
 }
 
 void SolveAttempt::gather_equivalents() {
   if (others_.claim()) {
-    equivalents_.gather(fetchers_, [this](Equivalents::All others) {
+    equivalents_.gather([this](Equivalents::All others) {
       solve_.reached("equivalents");
-      prefetch_whole_result();  // The link is idle for the moment.
+      prefetch_for_the_seal();  // The link is idle for the moment.
       remember(others);
       others_.set(share(std::move(others)));
     });
@@ -67,9 +69,10 @@ void SolveAttempt::remember(const Equivalents::All& others) {
   }
 }
 
-void SolveAttempt::prefetch_whole_result() {
+void SolveAttempt::prefetch_for_the_seal() {
   if (solve_.lead_of(solve_.host.self.center) == solve_.host.self.index || solve_.host.liveness.siblings_far()) {
     whole_.fetch([](const auto&) {});
+    equivalents_.gather_kept([](const auto&) {});
   }
 }
 
@@ -163,7 +166,8 @@ void SolveAttempt::serve(const Duty& duty) {
   }
 }
 
-// Advisory studies need the others' equivalents. Only a batch waits for them, so with none the seal has to.
+// An estimate without all of a center's keepers needs its equivalent from memory. Only a batch waits for all of them,
+// so with none the seal has to.
 void SolveAttempt::serve_seal(const Duty& duty) {
   solve_.area.open(solve_.scope.guard([this, duty](const auto& open) {
     if (open->solver->batch_count() > 0 || owner_.get()) {

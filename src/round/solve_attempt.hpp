@@ -39,7 +39,7 @@ class SolveAttempt {
   void settle_from(std::shared_ptr<const solver::AreaCase> area_case);
   void gather_equivalents();
   void remember(const Equivalents::All& others);
-  void prefetch_whole_result();
+  void prefetch_for_the_seal();
   [[nodiscard]] bool is_light(const peer::Question& question) const;
   void own_when_ready();
   void own(std::shared_ptr<const solver::AreaBase> settled, std::shared_ptr<const Equivalents::All> others);
@@ -48,7 +48,6 @@ class SolveAttempt {
   void when_able(bool to_propose, const Task& answer);
 
   Solve solve_;
-  std::uint32_t fetchers_ = solve_.host.center().replicas;
   std::optional<std::ptrdiff_t> buses_;
   JobBundler light_jobs_{solve_.host.runtime};
   Scope light_scope_{light_jobs_};

@@ -57,7 +57,7 @@ Duration AdvisorySchedule::patience() const {
 
 bool AdvisorySchedule::is_hopeless(const round::Pending& pending, Instant quiet_since) const {
   const bool has_waited =
-      pending.overdue || (is_minority(pending.missing.size()) && host_.runtime.now() - quiet_since >= patience());
+      is_minority(pending.missing.size()) && (pending.overdue || host_.runtime.now() - quiet_since >= patience());
   return !pending.missing.empty() && std::ranges::all_of(pending.missing, [&](CenterId id) {
     const Center& center = host_.membership.at(id);
     return host_.liveness.present(center) ? has_waited && !host_.liveness.untried(center)
@@ -152,7 +152,10 @@ void AdvisorySchedule::follow(const peer::Incomplete& refusal) {
       plan_soon({snapshot, {accused.begin(), accused.end()}});
     }
   } else if (std::ranges::count(missing, raw(host_.self.center)) == 0) {
-    plan_soon({snapshot, {missing.begin(), missing.end()}});
+    // A replica that has just started has not seen that this center was early.
+    if (is_minority(missing.size()) || std::ranges::any_of(missing, is_away)) {
+      plan_soon({snapshot, {missing.begin(), missing.end()}});
+    }
   } else if (is_minority(host_.membership.centers.size() - missing.size())) {
     plan_without_the_early({snapshot, all_but(missing)});
   }

@@ -4,11 +4,11 @@
 #include <ranges>
 
 #include "round/base_summary.hpp"
+#include "round/keepers.hpp"
 #include "round/suspects.hpp"
 #include "solver/islands/shared_pockets.hpp"
 #include "solver/relief/factors.hpp"
 #include "study/end_register.hpp"
-#include "study/last_equivalents.hpp"
 #include "study/last_solution.hpp"
 #include "study/stand_in.hpp"
 
@@ -18,7 +18,7 @@ namespace {
 /// Longer than a restart of a center's only replica takes.
 constexpr Duration unreachable_after = std::chrono::seconds(5);
 
-/// Centers, those whose delegates have the newest first.
+/// Beside the keepers. Those whose delegates remember the newest go first.
 constexpr int most_asked_for_equivalents = 16;
 constexpr int attempts_in_step = 3;
 constexpr int most_unknown_named = 5;
@@ -75,9 +75,8 @@ Conductor::Conductor(const Context& context, Runtime& runtime, Order order, Inst
       deadline_(deadline),
       lost_attempts_(lost_attempts),
       order_(std::move(order)),
-      solution_(context.outcome_of(SnapshotId{order_->snapshot()}).has_published()
-                    ? order_->snapshot()
-                    : context.last_published().snapshot()),
+      solution_(context.outcome_of(SnapshotId{order_->snapshot()}).has_published() ? order_->snapshot()
+                                                                                   : latest_.snapshot()),
       events_(std::move(events)),
       lost_([this] {
         if (end()) {
@@ -94,7 +93,7 @@ Conductor::Conductor(const Context& context, Runtime& runtime, Order order, Inst
 }
 
 // One center's studies go to the same replica of another, which can therefore count them. Among many centers only the
-// home of the first batch is sure to have the last equivalents, and on one machine only it remembers the outages.
+// home of the first batch remembers all equivalents, and on one machine only it remembers the outages.
 //
 // An attempt may have been lost to a cut between two delegates, which the conductor cannot see. So all move on
 // together, which keeps them at one site where centers share sites. If that fails too, each is drawn by itself.
@@ -120,6 +119,7 @@ void Conductor::invite(ReplicaId delegate, Instant deadline) {
   join.set_time_left_ms(std::chrono::ceil<std::chrono::milliseconds>(deadline - host_.runtime.now()).count());
   join.set_is_advisory(!order_->absent().empty());
   join.set_solution(solution_);
+  join.set_latest(latest_.snapshot());
   join.set_settings(context_.settings_digest);
   join.set_all_outages(order_->all_outages());
   *join.mutable_outages() = order_->outages();
@@ -196,29 +196,33 @@ void Conductor::fetch_last_equivalents() {
   std::ranges::stable_sort(present, std::greater{}, [this](CenterId center) {
     return std::pair(joined_.at(center)->last_solved(), center == host_.self.center);
   });
-  for (const CenterId center : present | std::views::take(most_asked_for_equivalents)) {
-    holders_.push_back(delegates_.all().at(center));
-  }
-  for (const std::uint32_t absent : order_->absent()) {
-    for (const CenterId keeper : keepers_of(CenterId{absent}, host_.membership)) {
-      if (joined_.contains(keeper) && std::ranges::count(holders_, keeper, &ReplicaId::center) == 0) {
-        holders_.push_back(delegates_.all().at(keeper));
-      }
-    }
-  }
+  present.resize(std::min<std::size_t>(present.size(), most_asked_for_equivalents));
+  std::vector<CenterId> sealed(latest_.areas_size());
+  std::ranges::transform(latest_.areas(), sealed.begin(), [](const auto& area) { return CenterId{area.center()}; });
+  std::ranges::sort(sealed);
   for (const Center& center : host_.membership.centers) {
     if (!joined_.contains(center.id)) {
-      fetch_last_equivalent(center.id, 0);
+      std::vector<CenterId> holders = round::keepers_of(center.id, sealed);
+      std::erase_if(holders, [this](CenterId keeper) { return !joined_.contains(keeper); });
+      std::ranges::stable_partition(holders, [this](CenterId keeper) { return keeper == host_.self.center; });
+      for (const CenterId other : present) {
+        if (std::ranges::count(holders, other) == 0) {
+          holders.push_back(other);
+        }
+      }
+      fetch_last_equivalent(center.id, std::move(holders));
     }
   }
 }
 
-// A replica that has restarted may lack it, and then the call turns to its siblings.
-void Conductor::fetch_last_equivalent(CenterId absent, std::size_t holder) {
-  if (holder == holders_.size()) {
+// Where a delegate lacks it, the call turns to its siblings.
+void Conductor::fetch_last_equivalent(CenterId absent, std::vector<CenterId> holders) {
+  if (holders.empty()) {
     finish(failed(peer::STUDY_FAILURE_NO_EQUIVALENT, {absent}));
     return;
   }
+  const ReplicaId holder = delegates_.all().at(holders.front());
+  holders.erase(holders.begin());
   const auto take = [this, absent](const Result& result) {
     if (!can_stand_in(absent, result->common().study().last_equivalent())) {
       finish(failed(peer::STUDY_FAILURE_NO_EQUIVALENT, {absent}));
@@ -226,18 +230,18 @@ void Conductor::fetch_last_equivalent(CenterId absent, std::size_t holder) {
     }
     last_equivalents_[absent] = result.keep(result->common().study());
     if (joined_.size() + last_equivalents_.size() == host_.membership.centers.size()) {
-      const auto go_on = [this](const auto& solution) {
+      if (const Participant* own = enter(State::standing_in)) {
+        const std::shared_ptr<const LastSolution>& solution = own->last_solution();
         stand_in(std::exchange(last_equivalents_, {}), {solution, &solution->assessment});
-      };
-      load_last_solution(context_, delegates_.scope(), go_on, lost_);
+      }
     }
   };
-  Calls::Call call{
-      .center = holders_[holder].center, .preferred = holders_[holder].index, .done = take, .lost = [=, this] {
-        fetch_last_equivalent(absent, holder + 1);
-      }};
+  Calls::Call call{.center = holder.center,
+                   .preferred = holder.index,
+                   .done = take,
+                   .lost = [this, absent, holders = std::move(holders)] { fetch_last_equivalent(absent, holders); }};
   call.request.mutable_common()->mutable_study()->set_area(raw(absent));
-  call.request.mutable_common()->mutable_study()->mutable_last_equivalent();
+  call.request.mutable_common()->mutable_study()->set_last_equivalent(latest_.snapshot());
   host_.calls.start(delegates_.scope(), stamp(), std::move(call));
 }
 
@@ -394,9 +398,8 @@ void Conductor::explain_divergence(center::StudyOutcome outcome) {
 
 // Two are enough for each to tell whether another has changed.
 void Conductor::name_changed(peer::StudyBase& base) const {
-  const peer::Published last = context_.last_published();
   for (const peer::SealedArea& area : inputs_.areas()) {
-    const bool is_same = std::ranges::count(last.areas(), area.submission(), &peer::SealedArea::submission) > 0 &&
+    const bool is_same = std::ranges::count(latest_.areas(), area.submission(), &peer::SealedArea::submission) > 0 &&
                          !inputs_.forecasts_given_at_us().contains(area.center()) &&
                          std::ranges::count(inputs_.layers(), area.center(), &peer::StudyLayer::center) == 0;
     if (!is_same && base.changed_size() < 2) {

@@ -48,7 +48,7 @@ class Conductor {
   void take(const Result& joined);
   [[nodiscard]] std::set<std::uint64_t> unknown_outages() const;
   void fetch_last_equivalents();
-  void fetch_last_equivalent(CenterId absent, std::size_t holder);
+  void fetch_last_equivalent(CenterId absent, std::vector<CenterId> holders);
   void stand_in(const Delegates::Responses& last, std::shared_ptr<const peer::Assessment> solution);
   void build_stand_ins();
   void fit_stand_ins(const peer::BaseResult& result);
@@ -74,7 +74,8 @@ class Conductor {
   Instant deadline_;
   int lost_attempts_;
   Order order_;
-  std::uint64_t solution_;  ///< As in peer::JoinStudy.
+  peer::Published latest_ = context_.last_published();  ///< As in peer::JoinStudy, like the next.
+  std::uint64_t solution_;
   Events events_;
   State state_ = State::joining;
   Task lost_;
@@ -82,7 +83,6 @@ class Conductor {
   solver::PerCenter<Instant> heard_at_;  ///< Of the centers that are present.
   solver::PerCenter<std::shared_ptr<const peer::JoinedStudy>> joined_;
   solver::PerCenter<peer::Outline> outlines_;
-  std::vector<ReplicaId> holders_;  ///< Of the last equivalents, the likeliest first.
   Delegates::Responses last_equivalents_;
   std::shared_ptr<const peer::Assessment> last_solution_;
   std::optional<TieFit> fit_;  ///< If a center is absent.

@@ -16,8 +16,8 @@ namespace {
 
 using Ties = std::set<std::uint32_t>;
 
-/// By the key of each outage of the absent centers that took any.
-std::map<std::uint64_t, Ties> ties_taken(const LastSolution& last, const std::set<CenterId>& absent) {
+/// By the key of each outage of the absent centers. The lanes leave those that it opens or darkens in the states.
+std::map<std::uint64_t, Ties> ties_in_states(const LastSolution& last, const std::set<CenterId>& absent) {
   const solver::AreaAtSnapshot area = solver::at_snapshot(*last.inputs->solver, last.inputs->readings);
   const solver::Division division(area.solver, area.grid, solver::Division::Terms::of(last.base));
   const solver::Division::Islands islands = division.islands_in(last.base, last.area.islands());
@@ -46,13 +46,23 @@ std::map<std::uint64_t, Ties> ties_taken(const LastSolution& last, const std::se
 
 }  // namespace
 
-InheritedOutages outages_to_inherit(const LastSolution& last, const std::set<CenterId>& absent,
+InheritedOutages outages_to_inherit(const LastSolution& last, const std::set<CenterId>& absent, CenterId heir,
                                     const grid::Model& own) {
   const auto is_neighbour = [&](const grid::HalfTie& tie) { return absent.contains(tie.peer); };
   std::map<std::uint64_t, Ties> taken;
   // After an amendment of the physics, the saved states may not fit.
   if (last.inputs && std::ranges::any_of(own.grid.ties, is_neighbour)) {
-    std::ignore = flaw_in([&] { taken = ties_taken(last, absent); });
+    std::ignore = flaw_in([&] { taken = ties_in_states(last, absent); });
+  }
+  const auto is_in_the_model = [&](std::uint32_t id) {
+    return std::ranges::count(own.grid.ties, TieId{id}, &grid::HalfTie::id) > 0;
+  };
+  for (const peer::OutageResult& outage : last.assessment.outages()) {
+    for (const std::uint32_t tie : outage.lost_ties()) {
+      if (absent.contains(CenterId{outage.center()}) && is_in_the_model(tie)) {
+        taken[outage.key()].insert(tie);
+      }
+    }
   }
   std::set<Ties> studied;
   for (const grid::Outage& outage : own.outages) {
@@ -61,14 +71,11 @@ InheritedOutages outages_to_inherit(const LastSolution& last, const std::set<Cen
       studied.emplace(ids.begin(), ids.end());
     }
   }
-  const auto is_in_the_model = [&](std::uint32_t id) {
-    return std::ranges::count(own.grid.ties, TieId{id}, &grid::HalfTie::id) > 0;
-  };
   InheritedOutages outages;
   for (const auto& [key, ties] : taken) {
     if (std::ranges::all_of(ties, is_in_the_model) && studied.insert(ties).second) {
       center::InheritedOutage& outage = *outages.Add();
-      outage.set_key(inherited_key(key, last.inputs->solver->center()));
+      outage.set_key(inherited_key(key, heir));
       outage.mutable_ties()->Add(ties.begin(), ties.end());
     }
   }

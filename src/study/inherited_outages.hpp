@@ -1,7 +1,8 @@
 #pragma once
 
 // The loss of a tie matters most to its two owners, and is on the list of only one. While that one is absent, the other
-// studies it from its own end. The latest solution shows which of its ties each of the absent center's outages took.
+// studies it from its own end. The latest solution shows which of its ties each of the absent center's outages took,
+// whatever their verdicts.
 
 #include <memory>
 #include <mutex>
@@ -20,7 +21,8 @@ constexpr std::uint64_t inherited_key(std::uint64_t key, CenterId heir) {
 }
 
 /// Without those that `own` lists itself.
-InheritedOutages outages_to_inherit(const LastSolution& last, const std::set<CenterId>& absent, const grid::Model& own);
+InheritedOutages outages_to_inherit(const LastSolution& last, const std::set<CenterId>& absent, CenterId heir,
+                                    const grid::Model& own);
 
 /// Ordering a model takes longer than a study does, so the last one is kept. For any thread.
 class ExtendedModel {

@@ -5,15 +5,14 @@
 #include <algorithm>
 #include <charconv>
 
+#include "round/keepers.hpp"
+
 namespace tieline::study {
 namespace {
 
 constexpr std::string_view first_row = "study/equivalent/";
 constexpr std::string_view end_of_rows = "study/equivalent0";
 constexpr std::size_t most_rows = 10'000;
-constexpr std::size_t most_keepers = 3;
-/// By then the solution has been read, and its readers no longer wait for the disk.
-constexpr Duration saved_after = std::chrono::milliseconds(250);
 
 std::string row_of(CenterId center) {
   return fmt::format("{}{}", first_row, raw(center));
@@ -21,14 +20,19 @@ std::string row_of(CenterId center) {
 
 }  // namespace
 
-std::vector<CenterId> keepers_of(CenterId center, const Membership& membership) {
-  const auto& centers = membership.centers;
-  const auto place = static_cast<std::size_t>(std::ranges::find(centers, center, &Center::id) - centers.begin());
-  std::vector<CenterId> keepers;
-  for (std::size_t step = 1; step <= most_keepers && step < centers.size(); ++step) {
-    keepers.push_back(centers[(place + step) % centers.size()].id);
+std::optional<peer::LastEquivalent> sealed_equivalent(CenterId center, const LastSolution& solution) {
+  std::optional<peer::Equivalent> kept = round::kept_equivalent(center, *solution.states);
+  const auto area = std::ranges::find(solution.record.areas(), raw(center), &peer::SealedArea::center);
+  if (!kept || area == solution.record.areas().end()) {
+    return std::nullopt;
   }
-  return keepers;
+  peer::LastEquivalent last;
+  last.set_snapshot(solution.record.snapshot());
+  last.set_measured_at_us(area->measured_at_us());
+  *last.mutable_equivalent() = std::move(*kept);
+  *last.mutable_base() = solution.base;
+  last.mutable_base()->clear_ties();  // Every center has them.
+  return last;
 }
 
 LastEquivalents::LastEquivalents(const Context& context, Disk& disk) : context_(context), disk_(disk) {
@@ -41,12 +45,12 @@ LastEquivalents::LastEquivalents(const Context& context, Disk& disk) : context_(
   }
 }
 
-std::optional<peer::LastEquivalent> LastEquivalents::of(CenterId center) const {
+std::optional<peer::LastEquivalent> LastEquivalents::of(CenterId center, std::uint64_t solution) const {
+  const std::uint64_t oldest = std::max(solution, context_.last_published().snapshot());
   const auto solved = last_solve_.equivalents.find(center);
-  if (solved == last_solve_.equivalents.end()) {
+  if (solved == last_solve_.equivalents.end() || last_solve_.base->stamp().snapshot() < oldest) {
     const auto saved = saved_.find(center);
-    const bool holds = saved != saved_.end() && saved->second.snapshot() >= context_.last_published().snapshot();
-    return holds ? std::optional(saved->second) : std::nullopt;
+    return saved != saved_.end() && saved->second.snapshot() >= oldest ? std::optional(saved->second) : std::nullopt;
   }
   peer::LastEquivalent last;
   last.set_snapshot(last_solve_.base->stamp().snapshot());
@@ -64,15 +68,6 @@ std::uint64_t LastEquivalents::newest_snapshot() const {
   return newest;
 }
 
-void LastEquivalents::stage(CenterId center, std::vector<Disk::Write>& writes) {
-  std::optional<peer::LastEquivalent> last = of(center);
-  if (last && (!saved_.contains(center) || saved_.at(center).snapshot() != last->snapshot()) &&
-      disk_.has_room(last->ByteSizeLong())) {
-    writes.push_back({row_of(center), last->SerializeAsString()});
-    saved_[center] = std::move(*last);
-  }
-}
-
 // Others have them too, so a write that fails is not tried again.
 void LastEquivalents::commit(std::vector<Disk::Write> writes) {
   if (!writes.empty()) {
@@ -81,28 +76,20 @@ void LastEquivalents::commit(std::vector<Disk::Write> writes) {
 }
 
 void LastEquivalents::save(CenterId absent) {
-  std::vector<Disk::Write> writes;
-  stage(absent, writes);
-  commit(std::move(writes));
+  std::optional<peer::LastEquivalent> last = of(absent);
+  if (last && (!saved_.contains(absent) || saved_.at(absent).snapshot() != last->snapshot()) &&
+      disk_.has_room(last->ByteSizeLong())) {
+    commit({{row_of(absent), last->SerializeAsString()}});
+    saved_[absent] = std::move(*last);
+  }
 }
 
 void LastEquivalents::published() {
-  if (!std::exchange(renews_soon_, true)) {
-    scope_.after(saved_after, [this] { renew(); });
+  if (saved_.empty()) {
+    return;
   }
-}
-
-void LastEquivalents::renew() {
-  renews_soon_ = false;
   const std::uint64_t latest = context_.last_published().snapshot();
-  const Membership& membership = context_.host.membership;
   std::vector<Disk::Write> writes;
-  for (const Center& center : membership.centers) {
-    if (std::ranges::count(keepers_of(center.id, membership), context_.host.self.center) > 0 &&
-        newest_snapshot() >= latest) {
-      stage(center.id, writes);
-    }
-  }
   std::erase_if(saved_, [&](const auto& each) {
     const bool is_outdated = each.second.snapshot() < latest;
     if (is_outdated) {

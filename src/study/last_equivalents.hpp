@@ -5,37 +5,33 @@
 #include <vector>
 
 #include "study/context.hpp"
+#include "study/last_solution.hpp"
 
 namespace tieline::study {
 
-/// The few centers that save this one's equivalent with every solution.
-std::vector<CenterId> keepers_of(CenterId center, const Membership& membership);
+/// That center's, if this one has sealed it with the solution. See round/keepers.hpp.
+std::optional<peer::LastEquivalent> sealed_equivalent(CenterId center, const LastSolution& solution);
 
-/// The other centers' last equivalents at one replica. Among many centers, storing all would cost every snapshot a
-/// large write. So only those that this center keeps, and those of absent centers, go to the disk, until the next
-/// solution.
+/// What one replica remembers of the others' equivalents, in case all keepers of one are absent too. Those of absent
+/// centers go to the disk, until the next solution. Up to 0.9.0 the keepers' did too, and were in no seal.
 class LastEquivalents {
  public:
   LastEquivalents(const Context& context, Disk& disk);
 
-  [[nodiscard]] std::optional<peer::LastEquivalent> of(CenterId center) const;
+  /// None that is older than the `solution`, or than the latest that this replica knows.
+  [[nodiscard]] std::optional<peer::LastEquivalent> of(CenterId center, std::uint64_t solution = 0) const;
   /// 0 if there is none.
   [[nodiscard]] std::uint64_t newest_snapshot() const;
   void save(CenterId absent);
   void published();
 
  private:
-  /// Adds the write, unless the disk has that equivalent already or is full.
-  void stage(CenterId center, std::vector<Disk::Write>& writes);
   void commit(std::vector<Disk::Write> writes);
-  void renew();
 
   const Context& context_;
   const round::LastSolve& last_solve_ = context_.host.last_solve;
   Disk& disk_;
   solver::PerCenter<peer::LastEquivalent> saved_;
-  bool renews_soon_ = false;
-  Scope scope_{context_.host.runtime};
 };
 
 }  // namespace tieline::study

@@ -21,20 +21,6 @@ bool is_solved(const peer::OutageResult& outage) {
   return outage.no_solution() == peer::REASON_NONE;
 }
 
-/// It keeps its keys, by which the states are stored.
-void leave_undetermined(peer::OutageResult& outage, std::set<std::uint64_t>& keys) {
-  keys.insert(outage.key());
-  outage.set_no_solution(peer::REASON_UNDETERMINED);
-  outage.clear_islanding();
-  outage.clear_margin();
-  outage.clear_overloaded_ties();
-  outage.clear_max_tie_mismatch_pu();
-  outage.clear_connected();
-  if (outage.has_settled()) {
-    leave_undetermined(*outage.mutable_settled(), keys);
-  }
-}
-
 /// An absent center's end of a tie does not show the flow at its bus, so one end must do.
 bool has_same_flows(const peer::Assessment& last, const auto& estimate) {
   constexpr double least_change_mva = 1;
@@ -71,7 +57,8 @@ double largest_change(const Inputs& last, const Inputs& now) {
 LastSolution unpack(LastSolution last, CenterId self, const Blob& assessment, const Blob& roster, const Blob& own) {
   solver::unpack(*assessment.content, *roster.content, last.assessment);
   std::map<std::uint64_t, solver::OutageKey> by_settled_key;
-  for (const peer::OutageResult& outage : last.assessment.outages()) {
+  for (int place = 0; const peer::OutageResult& outage : last.assessment.outages()) {
+    last.places[outage.key()] = place++;
     if (CenterId{outage.center()} != self) {
       continue;
     }
@@ -109,6 +96,7 @@ LastSolution unpack(LastSolution last, CenterId self, const Blob& assessment, co
   }
   require(last.base.ParseFromString(results.base_result()), "stored results have a base case");
   last.area.mutable_islands()->Swap(results.mutable_islands());
+  last.area.mutable_findings()->Swap(results.mutable_findings());
   return last;
 }
 
@@ -127,6 +115,14 @@ std::vector<std::vector<std::uint32_t>> ties_in(const google::protobuf::Repeated
 constexpr double survey_step = 1.0 / 64;
 
 }  // namespace
+
+const peer::OutageResult* LastSolution::result_for(const peer::OutageResult& estimated) const {
+  auto found = places.find(estimated.key());
+  if (found == places.end()) {
+    found = places.find(inherited_key(estimated.key(), CenterId{estimated.center()}));
+  }
+  return found == places.end() ? nullptr : &assessment.outages(found->second);
+}
 
 // The survivor's lead over the dark buses is the whole load less twice theirs. It must not have shrunk by over a step.
 std::map<solver::OutageKey, solver::Recollection::Outage> LastSolution::outages_for(const Inputs& now,
@@ -242,66 +238,6 @@ void load_solution(const Context& context, const Scope& scope, const peer::Publi
     const std::optional<Digest> states = Digest::from_bytes(seal.outage_states());
     is_whole&& states ? context.store.fetch(*states, scope.guard(go_on)) : lost();
   });
-}
-
-std::uint32_t withhold_stages(const std::set<std::uint64_t>& stages, peer::Assessment& assessment,
-                              center::AreaResults& results, const std::set<std::uint64_t>& indicative) {
-  std::uint32_t count = 0;
-  std::set<std::uint64_t> withheld;
-  for (peer::OutageResult& outage : *assessment.mutable_outages()) {
-    const bool is_whole = stages.contains(outage.key());
-    if (is_whole || (outage.has_settled() && stages.contains(outage.settled().key()))) {
-      leave_undetermined(is_whole ? outage : *outage.mutable_settled(), withheld);
-      ++count;
-    }
-  }
-  for (std::string& each : std::exchange(*results.mutable_findings(), {})) {
-    center::OutageFindings findings = solver::parse_findings(each);
-    if (!withheld.contains(findings.key())) {
-      results.add_findings(std::move(each));
-    } else if (indicative.contains(findings.key()) && !findings.violations().empty()) {
-      findings.clear_lost_load_mw();
-      findings.clear_lost_generation_mw();
-      findings.clear_dark_buses();
-      results.add_findings(findings.SerializeAsString());
-    }
-  }
-  return count;
-}
-
-void withhold_estimates(const peer::Assessment& last, Likeness likeness, const std::set<std::uint64_t>& doubtful,
-                        const std::set<std::uint64_t>& astray, peer::Assessment& estimate,
-                        center::AreaResults& results) {
-  std::map<std::uint64_t, const peer::OutageResult*> by_key;
-  for (const peer::OutageResult& outage : last.outages()) {
-    by_key[outage.key()] = &outage;
-  }
-  const auto is_unproved = [&](const peer::OutageResult& now, const peer::OutageResult* before) {
-    if (is_solved(now) && astray.contains(now.key())) {
-      return true;
-    }
-    const bool is_doubtful = is_solved(now) && doubtful.contains(now.key());
-    if (before == nullptr || (is_doubtful && likeness != Likeness::same_inputs)) {
-      return is_doubtful;
-    }
-    return likeness == Likeness::none ? is_solved(now) && !is_solved(*before)
-                                      : now.no_solution() != before->no_solution();
-  };
-  std::set<std::uint64_t> unproved;
-  for (const peer::OutageResult& outage : estimate.outages()) {
-    const peer::OutageResult* before = by_key[outage.key()];
-    before = before != nullptr ? before : by_key[inherited_key(outage.key(), CenterId{outage.center()})];
-    const peer::OutageResult& settled = outage.has_settled() ? outage.settled() : outage;
-    if (is_unproved(outage, before)) {
-      unproved.insert(outage.key());
-    } else if (is_solved(outage) &&
-               is_unproved(settled, before != nullptr && before->has_settled() ? &before->settled() : before)) {
-      unproved.insert(settled.key());
-    }
-  }
-  std::set<std::uint64_t> indicative = doubtful;
-  indicative.insert(astray.begin(), astray.end());
-  withhold_stages(unproved, estimate, results, indicative);
 }
 
 }  // namespace tieline::study

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.hpp"
+#include "base/malformed.hpp"
 #include "solver/islands/area_owner.hpp"
 #include "solver/islands/open_area.hpp"
 #include "solver/switched_solver.hpp"
@@ -13,6 +14,7 @@
 #include "study/relief.hpp"
 #include "study/sharing.hpp"
 #include "study/tie_fit.hpp"
+#include "study/withheld_stages.hpp"
 
 namespace tieline::study {
 namespace {
@@ -69,6 +71,16 @@ std::set<std::uint64_t> beyond_span_in(const Delegates::Responses& responses) {
     stages.insert(response->beyond_span().begin(), response->beyond_span().end());
   }
   return stages;
+}
+
+StageDoubts astray_in(const Delegates::Responses& responses) {
+  StageDoubts all;
+  for (const auto& [neighbour, response] : responses) {
+    const peer::StudyDoubts& doubts = response->doubts();
+    all.astray.insert(doubts.astray().begin(), doubts.astray().end());
+    all.astray_once_settled.insert(doubts.astray_once_settled().begin(), doubts.astray_once_settled().end());
+  }
+  return all;
 }
 
 /// It has the centers' own readings and nothing else, as a live snapshot has.
@@ -199,6 +211,15 @@ void Participant::load_solutions(const Duty& join, const Task& done) {
     excuse(join, Lack::out_of_reach);
     return;
   }
+  const peer::Published latest = context_.last_published();
+  if (asked_->is_advisory() && latest.snapshot() != asked_->latest()) {
+    // A sibling may have heard of it. If this replica is ahead, the conductor must begin again.
+    if (latest.snapshot() > asked_->latest() && !has_ended()) {
+      refuse_to_join(host_, join, peer::STUDY_FAILURE_BUSY);
+    }
+    end();
+    return;
+  }
   const auto take = [this, done](std::shared_ptr<const LastSolution> solution) {
     spanned_by_ = std::move(solution);
     done();
@@ -213,7 +234,7 @@ void Participant::load_solutions(const Duty& join, const Task& done) {
       load_solution(context_, delegates_.scope(), spanning, take, lost_);
     }
   };
-  asked_->is_advisory() ? load_last_solution(context_, delegates_.scope(), go_on, lost_) : go_on(nullptr);
+  asked_->is_advisory() ? load_solution(context_, delegates_.scope(), latest, go_on, lost_) : go_on(nullptr);
 }
 
 void Participant::load_models(const Duty& join, const std::vector<Digest>& names, Models loaded,
@@ -270,7 +291,8 @@ void Participant::prepare(const Duty& join, const Notes::Forecast& forecast, std
       }
     }
     if (last) {
-      opened.inherited = outages_to_inherit(*last, centers_in(asked.shared_without()), inputs.solver->model());
+      opened.inherited = outages_to_inherit(*last, centers_in(asked.shared_without()), inputs.solver->center(),
+                                            inputs.solver->model());
       declare_measured_ties(inputs, centers_in(asked.fits()), content);
     }
     const solver::ChosenOutages chosen = chosen_in(asked);
@@ -379,20 +401,18 @@ void Participant::serve(const Duty& duty) {
 }
 
 void Participant::confirm_slack_unit(const Duty& duty) {
-  const auto compare = [this, duty](const std::shared_ptr<const LastSolution>& last) {
-    delegates_.scope().compute(
-        Urgency::long_chain,
-        [last, inputs = inputs_, island = duty.keep(duty->common().study().same_slack_unit())] {
-          peer::StudyResponse response;
-          if (!last->keeps_slack_unit(*inputs, *island)) {
-            response.mutable_joined()->set_failure(peer::STUDY_FAILURE_NO_EQUIVALENT);
-          }
-          return response;
-        },
-        [this, duty](peer::StudyResponse response) { respond(host_, duty, std::move(response)); },
-        host_.refusing("an island", lost_));
-  };
-  load_last_solution(context_, delegates_.scope(), compare, lost_);
+  delegates_.scope().compute(
+      Urgency::long_chain,
+      [last = last_, inputs = inputs_, island = duty.keep(duty->common().study().same_slack_unit())] {
+        require(last != nullptr, "only an advisory study asks who takes the slack");
+        peer::StudyResponse response;
+        if (!last->keeps_slack_unit(*inputs, *island)) {
+          response.mutable_joined()->set_failure(peer::STUDY_FAILURE_NO_EQUIVALENT);
+        }
+        return response;
+      },
+      [this, duty](peer::StudyResponse response) { respond(host_, duty, std::move(response)); },
+      host_.refusing("an island", lost_));
 }
 
 void Participant::take_base(const Duty& duty) {
@@ -578,31 +598,35 @@ void Participant::assess(Delegates::Responses responses, Delegates::Responses su
       [center = host_.self.center, inputs = inputs_, base = base_, responses = std::move(responses),
        support = std::move(support), last = last_, all = study_inputs_, equivalents = equivalents_,
        find = own_area().details()] {
-        const std::vector<const peer::Manifest*> manifests = manifests_in(responses);
+        StageDoubts doubts = astray_in(support);
+        std::vector<const peer::Manifest*> manifests = manifests_in(responses);
+        const peer::Manifest unsettled = missing_settled_stages(doubts.astray_once_settled, manifests);
+        manifests.push_back(&unsettled);
         solver::AreaRecord record = solver::collect(center, *base, manifests, find);
         record.results.set_warning_percent(inputs->solver->physics().warning_percent);
         peer::Assessment assessment = solver::assess({}, *base, manifests);
         assessment.set_is_settled(inputs->solver->physics().settles);
         center::StudyOutcome outcome;
         if (last) {
-          Doubts doubts =
+          Doubts lacking =
               on_doubtful_headroom(*inputs, all, *base, equivalents_in(equivalents), assessment, record, *last);
           const Likeness likeness = last->likeness_to(*inputs, all, assessment);
           for (const auto& [neighbour, response] : likeness == Likeness::none ? support : Delegates::Responses()) {
-            doubts.base_case |= response->doubts().base_case();
-            doubts.stages.insert(response->doubts().stages().begin(), response->doubts().stages().end());
+            lacking.base_case |= response->doubts().base_case();
+            lacking.stages.insert(response->doubts().stages().begin(), response->doubts().stages().end());
           }
-          std::set<std::uint64_t> astray;
-          for (const auto& [neighbour, response] : support) {
-            astray.insert(response->doubts().astray().begin(), response->doubts().astray().end());
+          doubts.doubtful = std::move(lacking.stages);
+          const std::vector<Recall> recalls = withhold_estimates(*last, likeness, doubts, assessment, record.results);
+          // Changes and forecasts ask about another network than the latest solution's.
+          if (all.layers().empty() && all.forecasts_given_at_us().empty()) {
+            recall_findings(recalls, *last, *inputs, *base, record.results);
           }
-          withhold_estimates(last->assessment, likeness, doubts.stages, astray, assessment, record.results);
-          if (doubts.base_case && likeness == Likeness::none) {
+          if (lacking.base_case && likeness == Likeness::none) {
             outcome.set_base_case_refusal(peer::REASON_UNDETERMINED);
           }
         }
         if (const std::set<std::uint64_t> beyond = beyond_span_in(responses); !beyond.empty()) {
-          outcome.set_outages_beyond_bound(withhold_stages(beyond, assessment, record.results));
+          outcome.set_outages_beyond_bound(erase_stages(beyond, assessment, record.results));
         }
         outcome.set_readings(grid::encode(inputs->readings));
         outcome.set_assessment(assessment.SerializeAsString());

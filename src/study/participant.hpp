@@ -34,6 +34,8 @@ class Participant {
   [[nodiscard]] const std::shared_ptr<const Inputs>& inputs() const { return inputs_; }
   /// Null unless the slack is shared, and in an automatic estimate. The asker's own binds nothing.
   [[nodiscard]] const std::shared_ptr<const SlackBound>& bound() const { return bound_; }
+  /// Null unless the study is advisory, and until it is read.
+  [[nodiscard]] const std::shared_ptr<const LastSolution>& last_solution() const { return last_; }
   [[nodiscard]] bool has_ended() const { return state_ == State::ended; }
   [[nodiscard]] solver::SharedCancellation cancellation() const { return cancellation_timer_.cancellation(); }
   /// These two must come before the base does.

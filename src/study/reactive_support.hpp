@@ -7,7 +7,7 @@
 // its own ties.
 //
 // Those states also test the stand-in, which is right only near the base case: an outage must move the ties' voltages
-// about as it did then.
+// about as it did then, and its settling must move their flows as it did then.
 
 #include "solver/results/results.hpp"
 #include "study/last_solution.hpp"

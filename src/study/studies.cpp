@@ -71,6 +71,7 @@ class ReplicaStudies final : public Studies {
         context_(context_for(setup)),
         runtime_(host_.runtime, setup.limits.threads, [this] { return rounds_.is_solving(); }),
         rate_limit_(setup.limits.per_minute),
+        estimates_limit_(setup.limits.per_minute),
         notes_(host_.runtime, setup.store) {
     rounds_.attach({.serve = [this](const Asked& asked) { serve(asked); },
                     .has_work = [this] { return !participants_.empty() || jobs_.has_unfinished(); },
@@ -248,7 +249,7 @@ class ReplicaStudies final : public Studies {
     } else if (request.has_end_of()) {
       serve_end(duty);
     } else if (request.has_last_equivalent()) {
-      serve_last_equivalent(duty);
+      serve_last_equivalent(duty, participant_of(stamp));
     } else if (Conductor* conductor = request.has_end() ? jobs_.conductor_of(stamp) : nullptr) {
       conductor->serve(duty);
     } else if (Participant* participant = request.has_end() ? nullptr : participant_of(stamp)) {
@@ -262,6 +263,7 @@ class ReplicaStudies final : public Studies {
     const peer::JoinStudy& asked = duty->common().study().join();
     const Conductor* own = jobs_.conductor_of(stamp);
     const bool has_room = duty.from().center != host_.self.center && participants_.size() < most_participants;
+    RateLimit& limit = asked.shared_without().empty() ? rate_limit_ : estimates_limit_;
     if (Participant* known = participant_of(stamp)) {
       known->serve(duty);
     } else if (std::ranges::count(left_attempts_, stamp.attempt()) > 0) {
@@ -269,7 +271,7 @@ class ReplicaStudies final : public Studies {
       host_.outbox.decline(duty.received(), peer::DECLINE_REASON_LOST);
     } else if (asked.settings() != context_.settings_digest || (own == nullptr && !has_room)) {
       refuse_to_join(host_, duty, peer::STUDY_FAILURE_BUSY);
-    } else if (own == nullptr && !rate_limit_.admits(duty.from().center, StudyId{asked.study()}, runtime_.now())) {
+    } else if (own == nullptr && !limit.admits(duty.from().center, StudyId{asked.study()}, runtime_.now())) {
       host_.outbox.count("study_rate_limited");
       refuse_to_join(host_, duty, peer::STUDY_FAILURE_RATE_LIMITED);
     } else {
@@ -301,15 +303,27 @@ class ReplicaStudies final : public Studies {
          });
   }
 
-  void serve_last_equivalent(const Duty& duty) {
+  void serve_last_equivalent(const Duty& duty, const Participant* participant) {
     const CenterId absent{duty->common().study().area()};
-    if (std::optional<peer::LastEquivalent> last = equivalents_.of(absent)) {
+    const auto answer = [this, duty, absent](std::optional<peer::LastEquivalent> last) {
       equivalents_.save(absent);
-      peer::StudyResponse response;
-      *response.mutable_last_equivalent() = std::move(*last);
-      respond(host_, duty, std::move(response));
+      if (!last) {
+        last = equivalents_.of(absent, duty->common().study().last_equivalent());
+      }
+      if (last) {
+        peer::StudyResponse response;
+        *response.mutable_last_equivalent() = std::move(*last);
+        respond(host_, duty, std::move(response));
+      } else {
+        host_.outbox.decline(duty.received(), peer::DECLINE_REASON_LOST);
+      }
+    };
+    if (const auto solution = participant != nullptr ? participant->last_solution() : nullptr) {
+      scope_.compute(
+          Urgency::long_chain, [absent, solution] { return sealed_equivalent(absent, *solution); }, answer,
+          host_.refusing("a stored equivalent", [answer] { answer(std::nullopt); }));
     } else {
-      host_.outbox.decline(duty.received(), peer::DECLINE_REASON_LOST);
+      answer(std::nullopt);
     }
   }
 
@@ -338,6 +352,7 @@ class ReplicaStudies final : public Studies {
   Context context_;
   YieldingRuntime runtime_;
   RateLimit rate_limit_;
+  RateLimit estimates_limit_;  ///< Users' studies must not use it up.
   Notes notes_;
   LastEquivalents equivalents_{context_, disk_};
   EndRegister ends_{host_.runtime, context_.store};

@@ -71,14 +71,47 @@ TEST(Advisory, UsesNoEquivalentFromAnEarlierAbsence) {
   StudiedFederation federation;
   EXPECT_TRUE(federation.run(of_all_outages(1, {third})).is_done());
   federation.publish(2);
-  federation.world().run_for(100ms);  // Too soon for the new ones to be saved.
   for (const CenterId center : {first, second}) {
     federation.each_replica_of(center, &Machine::restart);
   }
   ASSERT_TRUE(federation.await_ready(60s));
   const Study study = federation.run(of_all_outages(1, {third}));
-  EXPECT_EQ(study.outcome->failure(), peer::STUDY_FAILURE_NO_EQUIVALENT);
-  EXPECT_THAT(study.outcome->failed_at(), ElementsAre(3));
+  ASSERT_TRUE(study.is_done());
+  EXPECT_EQ(study.outcome->inputs().stand_ins(0).snapshot(), 2);
+}
+
+// Among five, the second's keepers are the three that follow it.
+TEST(Advisory, TakesNoOutdatedEquivalentFromAReplicaThatMissedSolutions) {
+  for (const std::vector<CenterId>& absent : {std::vector{second}, {second, third, CenterId{4}, CenterId{5}}}) {
+    StudiedFederation federation(1, {.centers = 5, .buses = 250});
+    for (const Center& center : federation.membership().centers) {
+      federation.machine({center.id, 0}).pause();
+    }
+    federation.world().run_for(10s);
+    federation.publish(2);
+    federation.publish(3);
+    federation.world().run_for(10s);
+    for (const Center& center : federation.membership().centers) {
+      federation.machine({center.id, 0}).resume();
+    }
+    federation.world().run_for(10s);
+    const Study study = federation.run(of_all_outages(3, absent));
+    ASSERT_TRUE(study.is_done());
+    for (const peer::StudyInputs::StandIn& stand_in : study.outcome->inputs().stand_ins()) {
+      EXPECT_EQ(stand_in.snapshot(), 3);
+    }
+  }
+}
+
+TEST(Advisory, OutlastsTheFirstReplicasOfManyCenters) {
+  StudiedFederation federation(1, {.centers = 18, .buses = 540, .outages = 72});
+  federation.each_replica_of(third, &Machine::crash);
+  for (const Center& center : federation.membership().centers) {
+    federation.machine({center.id, 0}).crash();
+  }
+  federation.world().run_for(10s);
+  const ReplicaId at{first, 1};
+  EXPECT_TRUE(federation.ended(at, federation.start(at, of_all_outages(1, {third}))).is_done());
 }
 
 TEST(Advisory, HasTheLastEquivalentThoughAllOthersRestartBeforeAnyoneIsAbsent) {
@@ -158,6 +191,34 @@ TEST(Advisory, FollowsEachRefusalThoughManySnapshotsArePendingAndSomeAreStrays) 
     }
   }
   EXPECT_THAT(estimated, ::testing::IsSupersetOf({2, 3, 4}));
+}
+
+TEST(Advisory, FollowsNoLoneSubmissionThoughAReplicaRestartsBeforeItsRefusal) {
+  StudiedFederation federation(1, {.centers = 4, .buses = 200});
+  federation.submit(2, first);
+  federation.world().run_for(6500ms);
+  federation.machine(asker).restart();
+  ASSERT_TRUE(federation.await_ready(60s));
+  EXPECT_THAT(federation.outcome(2).incomplete().missing_centers(), ElementsAre(2, 3, 4));
+  federation.world().run_for(10s);
+  EXPECT_EQ(federation.counted("study_conducted"), 0);
+}
+
+TEST(Advisory, DoesWithoutNoCenterWhoseLimitTheUsersStudiesHaveReached) {
+  StudiedFederation federation(1, {.centers = 4, .buses = 200});
+  center::StudyOrder base_case = of_all_outages(1);
+  base_case.set_all_outages(false);
+  for (int count = 0; count < Limits().per_minute; ++count) {
+    federation.start(asker, base_case);
+    federation.world().run_for(200ms);
+  }
+  ASSERT_EQ(federation.run(base_case).outcome->failure(), peer::STUDY_FAILURE_RATE_LIMITED);
+  federation.each_replica_of(third, &Machine::crash);
+  submit_without(federation, 2, third);
+  federation.world().run_for(10s);
+  const Study estimate = federation.at(asker).newest_first().front();
+  ASSERT_TRUE(estimate.order->automatic() && estimate.is_done());
+  EXPECT_THAT(estimate.order->absent(), ElementsAre(raw(third)));
 }
 
 TEST(Advisory, DoesWithoutACenterWhoseReplicasHaveLostEachOther) {

@@ -34,8 +34,23 @@ bool is_solved(const peer::OutageResult& outage) {
 
 std::string verdict_text(const peer::OutageResult& outage) {
   const std::optional<float> margin = margin_of(outage);
-  return fmt::format("{}{}", reason_name(outage.no_solution()).value_or(""),
-                     margin ? fmt::format(", margin {:.2f}", *margin) : "");
+  const auto last = reason_name(outage.last_verdict());
+  return fmt::format("{}{}{}", reason_name(outage.no_solution()).value_or(""),
+                     margin ? fmt::format(", margin {:.2f}", *margin) : "",
+                     last ? fmt::format(", and a {} in the latest solution", *last) : "");
+}
+
+/// Of the outages that an estimate leaves undetermined.
+std::string last_verdicts_text(const peer::Assessment& estimate) {
+  std::string text;
+  for (const auto& [verdict, name] :
+       {std::pair(peer::REASON_COLLAPSE, "COLLAPSE"), std::pair(peer::REASON_SHORTFALL, "SHORTFALL")}) {
+    if (const auto count = std::ranges::count(estimate.outages(), verdict, &peer::OutageResult::last_verdict);
+        count > 0) {
+      text += fmt::format(". {} of them had a {} in the latest solution", count, name);
+    }
+  }
+  return text;
 }
 
 class Account {
@@ -132,13 +147,14 @@ class Account {
         count_with(peer::REASON_UNDETERMINED, assessment_) + count_with(peer::REASON_DIVERGED, assessment_) - unstudied;
     if (solution_.may_fall_short) {
       add(Kind::undetermined, undetermined + 1,
-          "The BASE CASE and {1} outages are UNDETERMINED: it needs headroom that an absent center may lack",
-          undetermined);
+          "The BASE CASE and {1} outages are UNDETERMINED: it needs headroom that an absent center may lack{2}",
+          undetermined, last_verdicts_text(assessment_));
     } else if (const auto hurried = count(&peer::OutageResult::hurried); hurried > 0) {
-      add(Kind::undetermined, undetermined, "Outages: {} UNDETERMINED: the deadline ended the search for {} of them",
-          hurried);
+      add(Kind::undetermined, undetermined, "Outages: {} UNDETERMINED: the deadline ended the search for {} of them{}",
+          hurried, last_verdicts_text(assessment_));
     } else {
-      add(Kind::undetermined, undetermined, "Outages: {} UNDETERMINED: neither a solution nor a collapse was shown");
+      add(Kind::undetermined, undetermined, "Outages: {} UNDETERMINED: neither a solution nor a collapse was shown{}",
+          last_verdicts_text(assessment_));
     }
     add(Kind::unstudied, unstudied, "Outages: {} NOT STUDIED: they lie in a part that is dark or has no solution");
     add(Kind::unconnected, count([](const auto& each) {

@@ -27,11 +27,12 @@ enum class Doubt : std::uint8_t {
   darkens_buses,
   element_removed,
   limit_removed,
-  other_settings
+  other_settings,
+  estimated
 };
-inline constexpr std::array<std::string_view, 9> doubt_names = {"no_solution",     "outage_removed", "not_solved_here",
-                                                                "in_base_case",    "too_many",       "darkens_buses",
-                                                                "element_removed", "limit_removed",  "other_settings"};
+inline constexpr std::array<std::string_view, 10> doubt_names = {
+    "no_solution",   "outage_removed",  "not_solved_here", "in_base_case",   "too_many",
+    "darkens_buses", "element_removed", "limit_removed",   "other_settings", "estimated"};
 
 /// Some of an element's limits, each as a bit: a flow's as in solver::Rated, and the two sides of a voltage's band.
 /// Alarms store them.

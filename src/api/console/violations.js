@@ -54,6 +54,7 @@ const doubts = {
   too_many: "too many to list",
   element_removed: "the model no longer has it",
   limit_removed: "it no longer has that limit",
+  estimated: "an estimate cannot show that",
 };
 
 export const violationColumns = [

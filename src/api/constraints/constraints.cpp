@@ -268,6 +268,11 @@ class Constraints::Builder {
                          : title;
   }
 
+  [[nodiscard]] bool is_undetermined(OutageKey key) const {
+    const auto outage = std::ranges::find(assessment_.outages(), raw(key), &peer::OutageResult::key);
+    return outage != assessment_.outages().end() && settled_result(*outage).no_solution() == peer::REASON_UNDETERMINED;
+  }
+
   void add_risks() {
     const auto second = [](const auto& entry) { return entry.second; };
     if (!margins_.empty()) {
@@ -279,9 +284,10 @@ class Constraints::Builder {
     }
     if (!lost_mw_.empty()) {
       const auto [key, mw] = *std::ranges::max_element(lost_mw_, {}, second);
-      result_.risks_.push_back({"loss_here", lost_mw_.size(), key,
-                                fmt::format("Outages: {} LOSE LOAD HERE. The worst is {}, with {:.1f} MW",
-                                            lost_mw_.size(), called(key), mw)});
+      result_.risks_.push_back(
+          {"loss_here", lost_mw_.size(), key,
+           fmt::format("Outages: {} LOSE LOAD HERE. The worst is {}, with {:.1f} MW{}", lost_mw_.size(), called(key),
+                       mw, is_undetermined(key) ? ", and is undetermined" : "")});
     }
   }
 

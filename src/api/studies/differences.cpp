@@ -227,6 +227,8 @@ std::string render_differences(std::shared_ptr<const Findings> study, std::share
   for (Alarm& alarm : comparison.alarms) {
     if (alarm.state == AlarmState::cleared && !has_same_settings(comparison)) {
       alarm = {alarm.violation, AlarmState::unknown, Doubt::other_settings};
+    } else if (alarm.state == AlarmState::cleared && provenance == Provenance::advisory) {
+      alarm = {alarm.violation, AlarmState::unknown, Doubt::estimated};
     }
   }
   return DifferenceWriter(comparison, limit, membership).write(provenance);

@@ -581,6 +581,20 @@ Task<Step> study(const IslandMap& map, const OutageRound& round, const Handover&
   co_return co_await study.own(round);
 }
 
+/// For the other owners of those ties, which study the outage while this center is absent.
+Step with_lost_ties(const IslandMap& map, const OutageRound& round, Step last) {
+  const ModelSolver& solver = *map.area().whole().solver;
+  auto& lost = *last.finished.mutable_outages(0)->mutable_lost_ties();
+  for (const int position : solver.model().outages[round.outage].ties) {
+    if (const TieId tie = solver.model().grid.ties[position].id;
+        round.key == solver.keys()[round.outage] && map.island_of(tie)) {
+      lost.Add(raw(tie));
+    }
+  }
+  sort_unique(lost);
+  return last;
+}
+
 }  // namespace
 
 OutageDriver::OutageDriver(std::shared_ptr<const IslandMap> map, int outage)
@@ -591,14 +605,14 @@ OutageDriver::OutageDriver(std::shared_ptr<const IslandMap> map, OutageRound rou
 
 Step OutageDriver::advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) {
   if (has_given_up_) {
-    return OutageStudy(*map_, round_.key, handover_, script_.channel, topic_).hurried();
+    return with_lost_ties(*map_, round_, OutageStudy(*map_, round_.key, handover_, script_.channel, topic_).hurried());
   }
   has_asked_ = true;
   script_.channel.own_id = own_id;
   std::optional<Step> last =
       script_.advance(answers, [this] { return study(*map_, round_, handover_, script_.channel, topic_); });
   if (last) {
-    return std::move(*last);
+    return with_lost_ties(*map_, round_, std::move(*last));
   }
   Step step{std::exchange(script_.channel.questions, {})};
   for (auto& [center, question] : step.questions) {

@@ -431,7 +431,7 @@ void StateIndex::add(int field, const SerialisedItem& item) {
     }
   } else if (field == center::OutageStates::kExponentsFieldNumber) {
     exponents_.emplace_back(item.bytes);
-  } else {
+  } else if (field != center::PackedStates::kEquivalentsFieldNumber) {
     items_.push_back(item);
   }
 }
