@@ -80,16 +80,17 @@ def test_a_fixed_plant_abroad_lights_no_pocket_by_its_flow(read):
     assert float(spur["vm_pu"]) == 0 and spur["pmin_mw"] == spur["pmax_mw"]
 
 
-def iidm_pocket(kv, point='ucteXnodeCode="X1"', unit=""):
+def iidm_pocket(kv, point='ucteXnodeCode="X1"', unit="", second_mw=0):
     """The point alone feeds Edge. Hill and Vale are another island."""
     source = """<generator id="{}" energySource="OTHER" minP="0" maxP="{}" voltageRegulatorOn="true" targetP="{}"
     targetV="{}" @><minMaxReactiveLimits minQ="-300" maxQ="300"/></generator>"""
     drawn = '<load id="{}" loadType="UNDEFINED" p0="{}" q0="20" @/>'
     infeed = f'<danglingLine id="Infeed" p0="-100" q0="-20" r="1" x="10" g="0" b="0" {point} @/>'
+    infeed += bool(second_mw) * f'<danglingLine id="Second" p0="-{second_mw}" q0="0" r="1" x="10" g="0" b="0" @/>'
     sites = {
         "Hill": source.format("Dam", 900, 500, 400),
         "Vale": drawn.format("Mill", 500),
-        "Edge": drawn.format("Town", 100 + 10 * bool(unit)) + infeed,
+        "Edge": drawn.format("Town", 100 + 10 * bool(unit) + second_mw) + infeed,
         "Spur": unit and source.format(unit, 10, 10, kv),
     }
     stations = "".join(
@@ -138,6 +139,14 @@ def test_a_pocket_at_a_point_has_each_exports_voltage(program, tmp_path, form):
 def test_a_pocket_of_a_whole_network_is_live(program, tmp_path, form, cut):
     with imported(program, tmp_path / "whole", FORMS[form](370), "--areas", cut) as federation:
         assert edge_kv(areas(federation)) == pytest.approx(370, abs=0.2)
+
+
+@pytest.mark.parametrize(("second_mw", "is_solved"), [(5, False), (100, True)])
+def test_a_point_takes_over_from_its_like_and_not_from_a_far_greater_one(program, tmp_path, second_mw, is_solved):
+    with imported(program, tmp_path / "whole", iidm_pocket(400, second_mw=second_mw), "--areas", 1) as federation:
+        [area] = areas(federation)
+    [infeed] = (outage["key"] for outage in area["contingencies"] if outage["id"] == "Infeed")
+    assert (infeed not in [row["contingency"] for row in area["no_solution"]]) == is_solved
 
 
 def test_a_point_feeds_a_part_whose_unit_is_small(program, tmp_path):

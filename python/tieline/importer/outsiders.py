@@ -18,6 +18,8 @@ from tieline.importer.stated_voltages import are_unsolved
 FAR_END_ITERATIONS = 20
 LEAST_HEADROOM, LEAST_HEADROOM_MW = 0.01, 0.1
 """The first is of the flow. A plant at its limit must not fall short by the rounding of the file's voltages."""
+MOST_OF_FLOW = 2.5
+"""Of unknown size, a point can take over from one like it, with the losses. More could hide a blackout."""
 
 
 def _machines(model: Model, is_live: bool = True) -> pd.DataFrame:
@@ -113,23 +115,36 @@ def needy_ties(model: Model, paired: frozenset[str] | None) -> tuple[Any, Any]:
     return is_tie & is_pocket[rows.from_bus], is_tie & is_fed[rows.from_bus] & (given > 0)
 
 
+def _deliver_half(model: Model, is_needy: Any) -> Any:
+    """By branch, whether it is one of those ties, delivers power, and they cover half of what its part lacks."""
+    rows, loads, units = model["branch"], model["load"], model["gen"]
+    part, given = parts_within(model, np.ones(model.count("bus"), bool)), np.where(is_needy, -rows.p_mw, 0.0)
+    lack = _by_part(part, loads.bus, loads.p_mw * loads.status) - _by_part(part, units.bus, units.pg_mw * units.status)
+    return (given > 0) & (2 * _by_part(part, rows.from_bus, given.clip(min=0)) >= lack)[rows.from_bus]
+
+
 def state_supplies_at_points(model: Model, has_stale_voltages: bool, paired: frozenset[str] | None) -> None:
-    """For ties that end at boundary points, behind which the file has nothing. So their flows tell who feeds, and the
-    voltages are those that give each tie's own bus the file's."""
+    """For ties that end at boundary points, behind which the file has nothing. So their flows tell who feeds and how
+    much, and the voltages are those that give each tie's own bus the file's."""
     rows = model["branch"]
     is_tie = (rows.to_bus == NONE).to_numpy()
     if not is_tie.any():
         return
-    (in_pocket, feeds), buses = needy_ties(model, paired), model["bus"]
-    is_stated = ~are_unsolved(model)[rows.from_bus] & (not has_stale_voltages)
-    near = buses.vm_pu.to_numpy()[rows.from_bus] / np.abs(ratios_and_factors(model)[0])
+    is_needy = np.any(needy_ties(model, paired), axis=0)
+    feeds, drawn = _deliver_half(model, is_needy), (rows.p_mw + 1j * rows.q_mvar).fillna(0).to_numpy()
+    near = model["bus"].vm_pu.to_numpy()[rows.from_bus] / np.abs(ratios_and_factors(model)[0])
     far_shunt = (rows.g_pu + rows.g_asym_pu + 1j * (rows.b_pu + rows.b_asym_pu)).to_numpy() / 2
-    drawn = (rows.p_mw + 1j * rows.q_mvar).fillna(0).to_numpy()
-    stated = np.where(is_stated, _far_voltages(near, (rows.r_pu + 1j * rows.x_pu).to_numpy(), drawn, far_shunt), 0.0)
-    voltage = np.where(in_pocket | feeds, np.where(rows.vm_pu > 0, rows.vm_pu, stated), 0.0)
-    rows["vm_pu"] = np.where(is_tie, voltage, np.nan)
-    for column in ("pmin_mw", "pmax_mw"):
-        rows[column] = np.where(is_tie, np.where(in_pocket & (voltage > 0), 0.0, SUPPLY[column]), np.nan)
-    is_guessed = in_pocket & (voltage == 0) & (drawn.real != 0)
-    what = "ties that may feed a part without units, at the model's voltage there since the file has none"
-    model.remarks += listed(what, rows.name[is_guessed])
+    is_held = (rows.vm_pu > 0).to_numpy()
+    is_stated = is_held | (~are_unsolved(model)[rows.from_bus] & (not has_stale_voltages))
+    voltage = np.where(
+        is_held, rows.vm_pu, _far_voltages(near, (rows.r_pu + 1j * rows.x_pu).to_numpy(), drawn, far_shunt)
+    )
+    has_voltage = feeds | (is_needy & is_stated)
+    for column, value in (
+        ("vm_pu", voltage),
+        ("pmin_mw", np.where(feeds, -np.inf, 0.0)),
+        ("pmax_mw", np.where(feeds, -MOST_OF_FLOW * drawn.real, 0.0)),
+    ):
+        rows[column] = np.where(is_tie, np.where(has_voltage, value, SUPPLY[column]), np.nan)
+    what = "ties that may feed a part which its units cannot carry, at a guessed voltage since the file has none"
+    model.remarks += listed(what, rows.name[is_needy & ~is_stated & (drawn.real != 0)])
