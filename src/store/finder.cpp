@@ -141,7 +141,12 @@ void Finder::ask_next(const std::shared_ptr<Search>& search) {
   if (!search->done || search->unasked.empty()) {
     if (search->awaited.empty() && !search->own_disk_awaited) {
       Found& found = search->found;
-      found.lost = search->own_disk_lacks && !found.expired && found.lacking.size() == context_.siblings.size();
+      // While replicas start or lag, a mark of expiry is not yet proven, but neither is a loss. Only the sparing of a
+      // file outweighs it.
+      const bool may_have_expired = blob_index_.expired(search->digest) ||
+                                    (search->marked_expired && !blob_index_.state(search->digest).spared());
+      found.lost = search->own_disk_lacks && !found.expired && !may_have_expired &&
+                   found.lacking.size() == context_.siblings.size();
       search->finish();
     }
     return;
