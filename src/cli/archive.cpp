@@ -28,6 +28,11 @@ dev_t device_of(const std::filesystem::path& path) {
 void archive(const ArchiveOptions& options) {
   const node::DataConfig config = node::read_data_config(options.config);
   require_owner(config.data_dir);
+  if (store::name_archive({config.data_dir, config.archive_link}, options.folder, node::owner_of(config))) {
+    fmt::print("This replica has no data. Its archive is now {}, where `tieline restore` will put the old solutions.\n",
+               options.folder);
+    return;
+  }
   const store::Archived moved = node::move_to_archive(config, options.folder, options.keep);
   if (store::is_in_use(config.data_dir)) {
     // Health looks at the link, so the replica will notice its removal however soon that follows.

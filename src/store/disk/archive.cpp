@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <ranges>
 #include <set>
+#include <utility>
 
 #include "base/check.hpp"
 #include "base/files.hpp"
@@ -14,6 +15,7 @@
 #include "store/disk/blob_files.hpp"
 #include "store/disk/data_folder.hpp"
 #include "store/disk/destination.hpp"
+#include "store/disk/whole_copy.hpp"
 #include "store/rows.hpp"
 
 namespace tieline::store {
@@ -47,6 +49,14 @@ void require_usable(const Folders& folders, const fs::path& archive, std::string
   }
 }
 
+std::unique_ptr<File> create_and_lock(const fs::path& archive) {
+  if (!fs::exists(archive)) {
+    create_synced_folders(archive);
+    fs::permissions(archive, fs::perms::owner_all);
+  }
+  return lock_folder(archive);
+}
+
 void link(const Folders& folders, const fs::path& archive) {
   if (!is_linked(folders) || fs::read_symlink(folders.archive) != archive) {
     const fs::path draft = folders.archive.string() + ".new";
@@ -55,7 +65,9 @@ void link(const Folders& folders, const fs::path& archive) {
     fs::rename(draft, folders.archive);
   }
   // A running replica may never see a link that is removed at once. See ArchiveReader::given_up.
-  fs::last_write_time(folders.data / "format", fs::file_time_type::clock::now());
+  if (fs::exists(folders.data / "format")) {
+    fs::last_write_time(folders.data / "format", fs::file_time_type::clock::now());
+  }
   require(sync_path(fs::absolute(folders.archive).parent_path()), folders.archive);
 }
 
@@ -119,15 +131,28 @@ void prepare(const fs::path& data, const fs::path& archive, std::string_view own
 
 class Move {
  public:
-  /// `made_room` is called after each batch of blobs has left the data folder.
-  Move(fs::path data, fs::path archive, Task made_room)
-      : data_(std::move(data)),
+  enum class Source : std::uint8_t { data_folder, backup };
+
+  /// `made_room` is called after each batch of blobs has left the data folder. A backup keeps them.
+  Move(Source source, fs::path data, fs::path archive, Task made_room)
+      : source_(source),
+        data_(std::move(data)),
         archive_(std::move(archive)),
         made_room_(std::move(made_room)),
-        present_(read_rows(data_)) {}
+        present_(read_rows(data_)) {
+    fs::remove_all(drafts_);
+    fs::create_directory(drafts_, archive_ / "blobs");
+  }
+  Move(const Move&) = delete;
+  Move& operator=(const Move&) = delete;
+
+  ~Move() {
+    std::error_code stays;  // The next run removes it.
+    fs::remove_all(drafts_, stays);
+  }
 
   Archived run(std::uint64_t keep) {
-    const std::unique_ptr<Database> rows = read_rows(archive_);
+    const std::unique_ptr<Database> rows = read_rows(source_ == Source::backup ? data_ : archive_);
     std::vector<std::string> moving;
     for_each_record(*rows, [&](const Record& record) {
       if (snapshot_of(record) && keep == 0 && record.decided()) {
@@ -184,27 +209,46 @@ class Move {
 
   /// A file is erased only after its record says so.
   bool has_expired_since(const Record& record, const Digest& digest) {
-    return read_record(*present_, record.name()).expired() > record.expired() &&
+    return read_record(*present_, record.name()).expired() > record.expired() && !fs::exists(drafts_ / digest.hex()) &&
            !fs::exists(blob_path(archive_ / "blobs", digest));
   }
 
   /// One that is damaged stays, for the replica to find and repair.
   bool copy(const Digest& digest) {
-    if (const std::optional<std::string> packed = read_packed(data_, digest)) {
-      // A sound file may be the only copy, and is never cut. Writing it again makes up for a sync that failed.
-      const std::optional<std::string> sound = read_packed(archive_, digest);
-      const fs::path target = blob_path(archive_ / "blobs", digest);
-      sound ? files_.write_again(target, *sound) : files_.write(target, *packed);
-      batch_.emplace_back(digest, packed->size());
-      return true;
+    const std::optional<std::string> packed = read_packed(data_, digest);
+    if (!packed) {
+      return false;
     }
-    return false;
+    // A sound file may be the only copy, and is never cut. Writing it again makes up for a sync that failed.
+    if (const std::optional<std::string> sound = read_packed(archive_, digest)) {
+      files_.write_again(blob_path(archive_ / "blobs", digest), *sound);
+    } else if (!fs::exists(drafts_ / digest.hex())) {
+      files_.write(drafts_ / digest.hex(), *packed);
+      drafted_.push_back(digest);
+    }
+    batch_.emplace_back(digest, packed->size());
+    return true;
+  }
+
+  /// Whatever bears a blob's name counts as archived, and as damaged ever after if it is not whole.
+  void name_drafts() {
+    std::set<fs::path> folders;
+    for (const Digest& digest : std::exchange(drafted_, {})) {
+      const fs::path target = blob_path(archive_ / "blobs", digest);
+      fs::rename(drafts_ / digest.hex(), target);
+      folders.insert(target.parent_path());
+    }
+    for (const fs::path& folder : folders) {
+      require(sync_path(folder), folder);
+    }
   }
 
   void finish_batch() {
     files_.finish();
+    name_drafts();
     for (const auto& [digest, bytes] : batch_) {
-      if (!staying_.contains(digest) && fs::remove(blob_path(data_ / "blobs", digest))) {
+      if (source_ == Source::data_folder && !staying_.contains(digest) &&
+          fs::remove(blob_path(data_ / "blobs", digest))) {
         ++moved_.blobs;
         moved_.bytes += bytes;
       }
@@ -213,8 +257,10 @@ class Move {
     made_room_();
   }
 
+  Source source_;
   fs::path data_;
   fs::path archive_;
+  fs::path drafts_ = archive_ / draft_name;
   Task made_room_;
   std::unique_ptr<Database> present_;
   FileBatch files_ = files_of_a_copy();
@@ -222,6 +268,7 @@ class Move {
   std::set<Digest> staying_;
   std::set<Digest> in_both_;
   std::vector<std::pair<Digest, std::size_t>> batch_;
+  std::vector<Digest> drafted_;
   Archived moved_;
 };
 
@@ -229,6 +276,33 @@ class Move {
 
 bool is_archive_of(const fs::path& archive, std::string_view owner) {
   return read_whole(archive / archive_owner_file).bytes == owner;
+}
+
+bool name_archive(const Folders& folders, const fs::path& archive, std::string_view owner) {
+  if (is_linked(folders) || (fs::exists(folders.data) && !is_vacant(folders.data))) {
+    return false;
+  }
+  const fs::path to = resolved(archive);
+  require_usable(folders, to, owner);
+  const std::unique_ptr<File> lock = create_and_lock(to);
+  require_usable(folders, to, owner);
+  if (!fs::exists(to / archive_owner_file)) {
+    fs::create_directories(to / draft_name);
+    write_file(to / draft_name / archive_owner_file, owner, FileMode::owner_only);
+    rename_synced(to / draft_name / archive_owner_file, to / archive_owner_file);
+    fs::remove_all(to / draft_name);
+  }
+  create_blob_folders(to / "blobs");
+  link(folders, to);
+  return true;
+}
+
+void fill_new_archive(const fs::path& backup, const fs::path& archive, std::string_view owner, std::uint64_t keep) {
+  if (!fs::exists(archive / "rows.db")) {
+    const std::unique_ptr<File> lock = lock_folder(archive);
+    Move(Move::Source::backup, backup, archive, require_uninterrupted).run(keep);
+    prepare(backup, archive, owner, [](Database&, Database&) {});
+  }
 }
 
 Archived move_to_archive(const Folders& folders, const fs::path& archive, std::string_view owner, std::uint64_t keep,
@@ -239,11 +313,7 @@ Archived move_to_archive(const Folders& folders, const fs::path& archive, std::s
   if (!format_knows_archives(folders.data) && !File(folders.data / "lock", O_RDONLY | O_CREAT).lock()) {
     throw InputError("this replica runs an earlier version, which may not look in an archive; stop or upgrade it");
   }
-  if (!fs::exists(to)) {
-    create_synced_folders(to);
-    fs::permissions(to, fs::perms::owner_all);
-  }
-  const std::unique_ptr<File> lock = lock_folder(to);
+  const std::unique_ptr<File> lock = create_and_lock(to);
   const File own_lock(folders.data, O_RDONLY);
   if (!own_lock.lock() && errno == EWOULDBLOCK) {
     throw std::runtime_error("nothing was moved: this replica is being archived already");
@@ -259,7 +329,7 @@ Archived move_to_archive(const Folders& folders, const fs::path& archive, std::s
       throw;
     }
   }
-  Move move(folders.data, to, [&] { link(folders, to); });
+  Move move(Move::Source::data_folder, folders.data, to, [&] { link(folders, to); });
   const Archived moved = move.run(keep);
   if (move.are_rows_outdated()) {
     prepare(folders.data, to, owner, require_same_ledger);

@@ -31,4 +31,10 @@ using RequireSameLedger = std::function<void(Database& archived, Database& prese
 Archived move_to_archive(const Folders& folders, const std::filesystem::path& archive, std::string_view owner,
                          std::uint64_t keep, const RequireSameLedger& require_same_ledger);
 
+/// Points `folders.archive` there, before a restore. False, and nothing is done, if the replica has data or an archive.
+bool name_archive(const Folders& folders, const std::filesystem::path& archive, std::string_view owner);
+/// Gives an archive that has no rows yet what `move_to_archive` would, from a backup. The rows come last.
+void fill_new_archive(const std::filesystem::path& backup, const std::filesystem::path& archive, std::string_view owner,
+                      std::uint64_t keep);
+
 }  // namespace tieline::store

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <cstdlib>
 
 #include "base/check.hpp"
@@ -60,6 +61,19 @@ SnapshotId last_archived(Database& rows, const fs::path& archive) {
     });
   }
   return last;
+}
+
+/// How many solutions the data folder had when the backup was made. Release 0.9.0 did not say, so only the latest.
+std::uint64_t count_unarchived(const fs::path& backup) {
+  const std::unique_ptr<Database> rows = read_rows(backup);
+  std::uint64_t count = 0;
+  if (rows->get(late_note({}).key)) {
+    const SnapshotId last = last_archived(*rows, {});
+    for_each_record(*rows, [&](const Record& record) {
+      count += !record.named_seal().empty() && snapshot_of(record) > last ? 1 : 0;
+    });
+  }
+  return std::max<std::uint64_t>(count, 1);
 }
 
 /// `finish` is given the copy, before that has its name.
@@ -152,6 +166,9 @@ Copied restore(const fs::path& backup, const Folders& folders, std::string_view 
   const CopyPlan plan{.from = {.data = backup},
                       .already_archived = is_archive_of(folders.archive, owner) ? folders.archive : fs::path(),
                       .read_ledger = read_ledger};
+  if (!plan.already_archived.empty() && (!fs::exists(folders.data) || is_vacant(folders.data))) {
+    fill_new_archive(backup, resolved(folders.archive), owner, count_unarchived(backup));
+  }
   return copy_whole(plan, folders.data, [&](const fs::path& copy, const Copied&) {
     amend(copy, [&](Database& rows) {
       std::vector<Disk::Write> writes = forget_machine(rows);

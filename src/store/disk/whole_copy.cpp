@@ -105,12 +105,6 @@ std::set<Digest> lacking_spared(Database& rows, const std::function<bool(const D
 
 std::atomic<bool> interrupted = false;
 
-void require_uninterrupted() {
-  if (interrupted) {
-    throw std::runtime_error("interrupted, so no copy was made");
-  }
-}
-
 class Copy {
  public:
   Copy(const CopyPlan& plan, fs::path to) : plan_(plan), to_(std::move(to)) { create_blob_folders(to_ / "blobs"); }
@@ -286,6 +280,12 @@ class Copy {
 
 void interrupt_copies() {
   interrupted = true;
+}
+
+void require_uninterrupted() {
+  if (interrupted) {
+    throw std::runtime_error("interrupted, so no copy was made");
+  }
 }
 
 std::string describe_incomplete(const Copied& copied) {

@@ -46,6 +46,7 @@ struct CopyPlan {
 /// Makes this process's copies throw at their next step, so that their drafts are removed. A signal handler may call
 /// it.
 void interrupt_copies();
+void require_uninterrupted();
 
 /// Copies the rows as of one moment into the empty folder `to`, and then the blobs that they name. All of it
 /// is synced and read back.
