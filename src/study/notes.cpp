@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/microseconds.hpp"
+#include "study/first_write.hpp"
 #include "study/forecast.hpp"
 
 namespace tieline::study {
@@ -124,11 +125,14 @@ void Notes::write(std::string key, std::string value, Turn turn, Written done) {
     } else if (!turn.may_act()) {
       done(Kept::given_up);
     } else {
-      store_.write_note(key, std::move(note), [done](store::Saved saved) {
-        done(saved == store::Saved::yes         ? Kept::yes
-             : saved == store::Saved::disk_full ? Kept::disk_full
-                                                : Kept::no_majority);
-      });
+      const auto save = [this, key, note, done](Kept may) {
+        may == Kept::yes ? store_.write_note(key, note, [done](store::Saved saved) { done(kept_as(saved)); })
+                         : done(may);
+      };
+      const Digest meaning = Digest::of(key == advisory_key ? value : StoredForecast::decode(value).rows);
+      turn.rank || last.version() > 0
+          ? save(Kept::yes)
+          : claim_first_write(runtime_, store_, {key, note.version(), meaning, turn.may_act}, save);
     }
   });
 }

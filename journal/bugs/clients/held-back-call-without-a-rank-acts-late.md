@@ -24,7 +24,7 @@ approval names its revision, and a certificate counts by its own dates. A withdr
 lack of `only`: a late one ends a token too many, which is the safe side. It keeps the test of its age, which is exact
 for a call with no body.
 
-**What remains.** Two first writes for one key that are both under way at the replicas are both confirmed, and the one
-with the later version stays. Telling them apart would take consensus among the siblings.
+**What remained.** [Two first writes for one key](two-first-writes-without-a-rank-both-confirm.md) that were under way at
+once were both confirmed.
 
 **Tests.** `tests/api/test_delayed_and_lost_calls.py` and `tests/api/test_write_gate.py`.
