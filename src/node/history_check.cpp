@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace tieline::node {
@@ -15,6 +16,16 @@ constexpr std::size_t fingerprint_bytes = 8;
 /// this replica is present.
 bool only_reads(const center::StoreRequest& request) {
   return request.has_pull() || request.has_survey() || request.has_get();
+}
+
+/// A full disk may stop this ledger for good, while reads still need a majority. They name only a solution's slot, and
+/// one that this ledger has is the same in every history that goes on from here.
+bool only_names_a_known_slot(const center::StoreMessage& message, const ledger::Ledger& ledger) {
+  const center::StoreReply& reply = message.reply();
+  const bool asks = message.request().has_raise_position();
+  const bool answers = reply.position() > 0 && reply.records().empty();
+  return !ledger.has_room() && (asks || answers) &&
+         std::max(message.request().raise_position(), reply.position()) <= ledger.position();
 }
 
 }  // namespace
@@ -49,7 +60,8 @@ void HistoryCheck::receive(ReplicaId from, center::StoreMessage message) {
   const ledger::Kinship kinship = ledger_.kinship(message.ledger_position(), message.ledger_chain());
   if (kinship == ledger::Kinship::other_history) {
     events_.counted("sibling_message_refused");
-  } else if (kinship == ledger::Kinship::prefix || only_reads(message.request())) {
+  } else if (kinship == ledger::Kinship::prefix || only_reads(message.request()) ||
+             only_names_a_known_slot(message, ledger_)) {
     events_.deliver(from, message);
   } else {
     ledger_.follow(from, message.ledger_position());

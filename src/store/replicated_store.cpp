@@ -146,6 +146,10 @@ class StoreOfThree final : public ReplicatedStore {
       return "this replica's disk refuses writes though it has room, as if it were read-only; mend or replace it, and "
              "stop no sibling meanwhile";
     }
+    if (rows_.overflowing()) {
+      return "this replica's disk has been full for so long that it no longer follows its siblings; make room, and "
+             "stop no sibling meanwhile";
+    }
     if (scrub_.may_have_lost_its_archive()) {
       return "this replica's archive is gone or has moved, and it is looking what it lacks; replace no other disk yet";
     }
@@ -165,6 +169,7 @@ class StoreOfThree final : public ReplicatedStore {
     }
     return std::nullopt;
   }
+  [[nodiscard]] bool keeps_up() const override { return !rows_.overflowing() && !server_.disk_hangs(); }
   [[nodiscard]] Loss loss() const override {
     Loss loss = lost_solutions_.summary();
     loss.files = repair_.irreparable();
@@ -384,7 +389,7 @@ class StoreOfThree final : public ReplicatedStore {
     const bool has_majority = polled >= context_.center.majority();
     if (polled == context_.center.replicas || (has_majority && context_.witness.recovered_slot() <= since_slot)) {
       rows_.flush_all([done = std::move(done)](bool synced) { done(synced ? Saved::yes : Saved::disk_full); });
-    } else if (waited >= (has_majority ? context_.patience / 10 : context_.patience)) {
+    } else if (waited >= (has_majority || !keeps_up() ? context_.patience / 10 : context_.patience)) {
       done(Saved::unavailable);
     } else {
       const Duration delay = std::clamp(waited / 4, first_look, longest_look);

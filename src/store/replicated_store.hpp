@@ -142,6 +142,8 @@ class ReplicatedStore {
   [[nodiscard]] virtual Wait wait() const = 0;
   /// Why a replica that has caught up, and serves, must not be counted on as one of the center's copies now.
   [[nodiscard]] virtual std::optional<std::string> ailment() const = 0;
+  /// False while its disk hangs, or has been full for so long that it hears no more of what its siblings save.
+  [[nodiscard]] virtual bool keeps_up() const = 0;
   /// These two are known soon after it has caught up.
   [[nodiscard]] virtual Loss loss() const = 0;
   [[nodiscard]] virtual bool has_lost(SnapshotId snapshot) const = 0;

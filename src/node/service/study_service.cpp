@@ -135,6 +135,11 @@ center::StudyOrder order_for(const StudyRequest& request, const study::Study& be
   return order;
 }
 
+Refusal out_of_step(const store::ReplicatedStore& store) {
+  const std::optional<std::string> ailment = store.keeps_up() ? std::nullopt : store.ailment();
+  return {Obstacle::unavailable, ailment.value_or("no majority of this center's replicas answered")};
+}
+
 std::function<void(study::Studies::Kept)> receipt(std::string_view what, std::string_view rank_path,
                                                   Answered<std::monostate> done) {
   return [what, rank_path, done = std::move(done)](study::Studies::Kept kept) {
@@ -187,7 +192,7 @@ void StudyService::inputs(SnapshotId snapshot, const Answered<SharedInputs>& don
     return;
   }
   const auto load = [this, snapshot, done](store::Saved synced) {
-    replica_.studies().inputs(snapshot, [snapshot, done, synced](SharedInputs inputs) {
+    replica_.studies().inputs(snapshot, [this, snapshot, done, synced](SharedInputs inputs) {
       if (inputs) {
         done(std::move(inputs));
       } else if (synced == store::Saved::yes) {
@@ -195,9 +200,8 @@ void StudyService::inputs(SnapshotId snapshot, const Answered<SharedInputs>& don
                      fmt::format("this center has no readings for snapshot {}: none were confirmed, or they are gone",
                                  raw(snapshot))});
       } else {
-        done(Refusal{Obstacle::unavailable,
-                     fmt::format("this replica has no readings for snapshot {}, and no majority of its center answers",
-                                 raw(snapshot))});
+        done(Refusal{Obstacle::unavailable, fmt::format("this replica has no readings for snapshot {}, and {}",
+                                                        raw(snapshot), out_of_step(replica_.store()).message)});
       }
     });
   };
@@ -378,9 +382,8 @@ void StudyService::advisories(const Answered<bool>& done) {
     done(not_caught_up());
     return;
   }
-  replica_.studies().advisories([done](std::optional<bool> wanted) {
-    wanted ? done(*wanted) : done(Refusal{Obstacle::unavailable, "no majority of this center's replicas answered"});
-  });
+  replica_.studies().advisories(
+      [this, done](std::optional<bool> wanted) { wanted ? done(*wanted) : done(out_of_step(replica_.store())); });
 }
 
 void StudyService::set_advisories(bool wanted, const study::Turn& turn, const Answered<std::monostate>& done) {
@@ -394,8 +397,8 @@ void StudyService::next_rank(std::optional<WallTime> forecast_for, const Answere
     done(not_caught_up());
     return;
   }
-  replica_.studies().next_rank(forecast_for, [done](std::optional<std::uint64_t> rank) {
-    rank ? done(*rank) : done(Refusal{Obstacle::unavailable, "no majority of this center's replicas answered"});
+  replica_.studies().next_rank(forecast_for, [this, done](std::optional<std::uint64_t> rank) {
+    rank ? done(*rank) : done(out_of_step(replica_.store()));
   });
 }
 
