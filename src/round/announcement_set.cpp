@@ -78,8 +78,10 @@ void AnnouncementSet::receive(CenterId center, const peer::Announcement& announc
     messenger_.outbox.count("dropped_for_settings");
     return;
   }
-  if (announcements_.emplace(center, announcement).second &&
-      announcements_.size() == messenger_.membership.centers.size()) {
+  const auto [first, is_new] = announcements_.try_emplace(center, announcement);
+  if (!is_new) {
+    is_contradicted_ = is_contradicted_ || first->second.submission() != announcement.submission();
+  } else if (announcements_.size() == messenger_.membership.centers.size()) {
     pin_ = pin_stamp(snapshot_, announcements_);
   }
 }

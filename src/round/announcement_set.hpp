@@ -26,6 +26,8 @@ class AnnouncementSet {
   [[nodiscard]] std::vector<CenterId> unannounced() const;
   /// Known once every center has announced.
   [[nodiscard]] const std::optional<peer::Stamp>& pin() const { return pin_; }
+  /// A center has lost its submission, and announced another. The centers' pins may then differ for good.
+  [[nodiscard]] bool is_contradicted() const { return is_contradicted_; }
 
   void announce(peer::Announcement own);
   void receive(CenterId center, const peer::Announcement& announcement);
@@ -59,6 +61,7 @@ class AnnouncementSet {
   Instant passed_on_at_;
   std::optional<Instant> urgent_since_;
   std::uint32_t times_asked_ = 0;
+  bool is_contradicted_ = false;
 };
 
 }  // namespace tieline::round

@@ -233,11 +233,15 @@ class ReplicaRounds final : public Rounds {
     return found != rounds_.end() && found->second.solvable();
   }
 
-  /// Only the combiner says so, since each replica has its own view of the times.
+  /// For want of time only the combiner says so, since each replica has its own view of the times.
   void give_way_if_doomed() {
-    if (has_one_in_hand() && pace_.is_doomed() && rounds_.at(in_hand_).is_combined_here() &&
+    if (!has_one_in_hand()) {
+      return;
+    }
+    SnapshotRound& round = rounds_.at(in_hand_);
+    if ((round.is_contradicted() || (pace_.is_doomed() && round.is_combined_here())) &&
         highest_solvable()->first > in_hand_) {
-      rounds_.at(in_hand_).give_way();
+      round.give_way();
     }
   }
 

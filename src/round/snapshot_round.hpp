@@ -32,6 +32,7 @@ class SnapshotRound {
   [[nodiscard]] bool under_way() const { return work_ && work_->under_way(); }
   [[nodiscard]] bool has_base() const { return work_ && work_->has_base(); }
   [[nodiscard]] bool is_combined_here() const { return work_ && work_->is_combining(); }
+  [[nodiscard]] bool is_contradicted() const { return announcements_.is_contradicted(); }
   [[nodiscard]] bool is_superseded() const { return deadline_.is_superseded(); }
   /// Others have just begun it, and this replica still fetches its announcements.
   [[nodiscard]] bool is_being_joined() const;
