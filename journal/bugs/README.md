@@ -8,6 +8,7 @@
 - [`archive` replaced its ledger with a shorter one](backups/archive-ledger-goes-back.md)
 - [A sibling's archive counted as a replica's own copy](backups/archive-of-a-sibling-counts-as-a-copy.md)
 - [archive took solutions away from a replica that still ran 0.3.0](backups/archive-under-an-old-replica.md)
+- [An archived history could not be restored to the same disk](backups/archived-history-cannot-be-restored-to-the-same-disk.md)
 - [An archiving that was cut short still counted toward the limit](backups/archiving-cut-short-still-counts-toward-the-limit.md)
 - [A backup from before a takeover could not be started](backups/backup-from-before-a-takeover-never-starts.md)
 - [A backup lacked a model that had just been confirmed](backups/backup-lacks-a-just-confirmed-model.md)
@@ -25,6 +26,7 @@
 - [What had expired in an archive was not brought back](backups/expired-archive-is-not-copied-back.md)
 - [Expired detail outlasted every limit](backups/expired-detail-outlasts-every-limit.md)
 - [Archived files without a record were never copied](backups/files-without-a-record-are-never-copied.md)
+- [A file that a full archive cut short failed every later backup](backups/full-archive-disk-makes-every-later-backup-fail.md)
 - [A center that grew from one replica copied no expired detail](backups/grown-center-copies-no-expired-detail.md)
 - [Expired detail fills a newcomer's disk](backups/growth-fills-the-new-disk-with-expired-detail.md)
 - [A replica was healthy just after losing its archive](backups/healthy-just-after-losing-its-archive.md)
@@ -187,6 +189,7 @@
 - [A link with a token does nothing in a tab that is already open](clients/token-link-ignored-by-an-open-tab.md)
 - [A trend joined two different lines](clients/trend-joins-two-different-lines.md)
 - [The trend of a retired line was not found](clients/trend-of-retired-equipment-is-not-found.md)
+- [Two first writes without a rank were both confirmed](clients/two-first-writes-without-a-rank-both-confirm.md)
 - [`until` skipped solutions that were measured out of order](clients/until-skips-solutions-measured-out-of-order.md)
 - [A center's vanished load gave its neighbours no caution](clients/vanished-load-gives-neighbours-no-caution.md)
 - [A parted replica called a published snapshot pending](clients/wait-stays-pending-at-parted-replica.md)
@@ -686,6 +689,7 @@
 - [A new disk behind a symbolic link counted as a move](ledger/new-disk-behind-a-link-counts-as-a-move.md)
 - [A new federation starts as the old release](ledger/new-federation-starts-as-the-old-release.md)
 - [A folder from before a center grew made `latest` go back](ledger/old-charter-file-makes-latest-go-back.md)
+- [An old machine escaped a takeover that followed a restore](ledger/old-machine-escapes-a-takeover-after-a-restore.md)
 - [A version was activated while a replica was down for its rollback](ledger/paused-hub-activates-an-upgrade-during-a-rollback.md)
 - [An amendment put senseless limits of a pending snapshot in use](ledger/pending-snapshot-solved-with-swapped-limits.md)
 - [A repeat was refused under new settings](ledger/repeat-refused-under-new-settings.md)
@@ -880,6 +884,7 @@
 - [A restarted center is blamed by centers that wake](snapshots/restarted-center-blamed-by-woken-ones.md)
 - [A restarted replica rejoined a solve late](snapshots/restarted-replica-rejoins-late.md)
 - [A restart in each of 100 centers got a snapshot refused](snapshots/restarts-among-100-members-refuse-a-snapshot.md)
+- [A second submission after a restore held up later snapshots](snapshots/resubmission-after-a-restore-holds-up-later-snapshots.md)
 - [A center that had been away never showed a refusal](snapshots/returning-center-never-shows-a-refusal.md)
 - [A boundary's reused number joined two lines](snapshots/reused-boundary-number-joins-two-different-lines.md)
 - [A rush can end late, or name a running center](snapshots/rushes-that-further-seeds-showed.md)
@@ -915,6 +920,7 @@
 - [A dead replica's excuse never ended](storage/dead-replicas-excuse-never-ends.md)
 - [A disk that had room again still deferred its history](storage/disk-with-room-still-defers-its-history.md)
 - [An emptied replica copied the ledger of a stray](storage/emptied-replica-copies-a-strays-ledger.md)
+- [Expired detail was called lost while siblings started](storage/expired-detail-is-called-lost.md)
 - [Expired detail takes the room of newer detail](storage/expired-detail-takes-the-room-of-newer-detail.md): Fixed. A newcomer left room for solutions, but not for the detail that its limits still allow.
 - [A flipped bit in the log left a mixture of pages](storage/flipped-log-bit-after-a-checkpoint-gives-404.md)
 - [A replica whose folder was emptied under it stayed healthy, and empty](storage/folder-emptied-under-a-running-replica.md)
@@ -925,12 +931,15 @@
 - [Disks that filled a snapshot apart never became healthy again](storage/full-disks-that-differ-never-restart.md)
 - [A full replica fetched the same blobs again and again](storage/full-replica-fetches-blobs-again.md)
 - [A replica said that it was healthy after it had found its folder emptied](storage/healthy-after-announcing-a-restart.md)
+- [A replica whose disk hung was still asked to seal](storage/hung-disk-keeps-the-seal.md)
 - [A replica whose disk hung never answered a read](storage/hung-disk-stays-healthy-and-never-answers.md)
 - [An idle disk was said to fill today](storage/idle-disk-is-said-to-fill-today.md)
 - [The disk ran out of inodes unseen](storage/inodes-run-out-unseen.md)
 - [A large database voted before it was checked](storage/large-database-votes-unchecked.md)
 - [Leads on storage and tools](storage/leads-on-storage-and-tools.md)
+- [Full replicas ignored each other, and their center gave no `latest`](storage/long-full-center-loses-its-latest.md)
 - [Disks that stayed full got snapshots refused](storage/long-full-minority-refuses-snapshots.md)
+- [A replica that had long been full passed for healthy](storage/long-full-replica-passes-for-healthy.md)
 - [A replica ran on another center's data folder](storage/neighbours-disk-is-taken-for-own.md)
 - [A new federation adopted the history of one leftover disk](storage/new-federation-adopts-a-leftover-disk.md)
 - [No warning of a filling disk](storage/no-warning-of-a-filling-disk.md)

@@ -507,7 +507,10 @@ bool Liveness::vouch_for(const Center& center, Instant last_asked_at) {
 // A replica that hears too few of its siblings is more likely the one at fault, and keeps its view to itself.
 void Liveness::take_stock() {
   note_absences();
-  isolated_ = parted() || !quorum_reachable() || !context_.has_room();
+  const bool was_isolated = std::exchange(isolated_, parted() || !quorum_reachable() || !context_.has_room());
+  if (!was_isolated && !context_.has_room()) {  // Its answers stay prompt, so nobody else would notice.
+    announce_change_if_due();
+  }
   for (const Center& center : context_.membership.centers) {
     if (lost(center)) {
       isolated_ |= lost_.try_emplace(center.id, context_.runtime.now()).first->second.vouched;

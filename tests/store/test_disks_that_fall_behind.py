@@ -14,11 +14,16 @@ from harness.federation import now
 from harness.replica import at_once, wait_until
 
 SYNCS_THAT_HANG = """
+#include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 static int after_the_hang(long call, int file) {
-  while (access(getenv("HANGS_WHILE"), F_OK) == 0) usleep(10000);
+  char link[64], path[4096] = "";
+  snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+  readlink(link, path, sizeof path - 1);
+  while (strstr(path, "/data/replica-") && access(getenv("HANGS_WHILE"), F_OK) == 0) usleep(10000);
   return syscall(call, file);
 }
 int fsync(int file) { return after_the_hang(SYS_fsync, file); }
@@ -30,17 +35,19 @@ def complaint_of(replica):
     return replica.call("GET", "/v1/health").json().get("message", "")
 
 
-def expect_no_seal_to_wait_for(federation, sick, snapshots):
-    """It would wait for a confirmation that it cannot hear."""
-    through = federation.one_per_center(2)
-    federation.must_publish(snapshots[0], through)
-    waits = counted(sick, "seal_awaited_confirmation")
-    for snapshot in snapshots[1:]:
-        federation.must_publish(snapshot, through)
-    assert counted(sick, "seal_awaited_confirmation") == waits
+def expect_no_stall(federation, snapshots):
+    """A sealer that hears of no confirmation would be passed over only after a fifth of the deadline."""
+
+    def stalls():
+        return sum(counted(each, "hedge_for_stall") for each in federation.replicas)
+
+    before = stalls()
+    for snapshot in snapshots:
+        federation.must_publish(snapshot, federation.one_per_center(2))
+    assert stalls() == before
 
 
-def test_a_replica_whose_disk_hangs_is_not_asked_to_seal(program, tmp_path):
+def test_a_replica_whose_disk_hangs_stalls_no_snapshot(program, tmp_path):
     federation, hang = deploy(program, tmp_path), tmp_path / "hang"
     sick = federation.replicas[0]
     sick.command = ["env", f"LD_PRELOAD={build_shim(SYNCS_THAT_HANG, tmp_path)}", f"HANGS_WHILE={hang}", *sick.command]
@@ -49,7 +56,7 @@ def test_a_replica_whose_disk_hangs_is_not_asked_to_seal(program, tmp_path):
         hang.touch()
         federation.must_publish(2, federation.one_per_center(2))
         wait_until(lambda: "seems to hang" in complaint_of(sick), "it knows")
-        expect_no_seal_to_wait_for(federation, sick, range(3, 9))
+        expect_no_stall(federation, range(3, 9))
 
         hang.unlink()
         wait_until(sick.is_healthy, "it has caught up")
@@ -70,7 +77,7 @@ def test_a_replica_that_has_long_been_full_says_so_and_steps_aside(program, tmp_
             # Otherwise it would by now wait for each confirmation in vain.
             assert snapshot % 50 or full.call("GET", "/v1/advisory").status == 200 or not full.is_healthy()
         assert "full" in full.call("GET", "/v1/advisory").json()["message"]
-        expect_no_seal_to_wait_for(federation, full, range(1500, 1506))
+        expect_no_stall(federation, range(1500, 1506))
 
         (disk / "ballast").unlink()
         wait_until(full.is_healthy, "it has caught up")

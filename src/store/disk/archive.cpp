@@ -140,15 +140,16 @@ class Move {
         archive_(std::move(archive)),
         made_room_(std::move(made_room)),
         present_(read_rows(data_)) {
-    fs::remove_all(drafts_);
-    fs::create_directory(drafts_, archive_ / "blobs");
+    fs::remove_all(archive_ / draft_name);
+    fs::create_directories(drafts_);
+    fs::permissions(drafts_, fs::perms::owner_all);
   }
   Move(const Move&) = delete;
   Move& operator=(const Move&) = delete;
 
   ~Move() {
     std::error_code stays;  // The next run removes it.
-    fs::remove_all(drafts_, stays);
+    fs::remove_all(archive_ / draft_name, stays);
   }
 
   Archived run(std::uint64_t keep) {
@@ -260,7 +261,7 @@ class Move {
   Source source_;
   fs::path data_;
   fs::path archive_;
-  fs::path drafts_ = archive_ / draft_name;
+  fs::path drafts_ = archive_ / draft_name / "blobs";
   Task made_room_;
   std::unique_ptr<Database> present_;
   FileBatch files_ = files_of_a_copy();
