@@ -330,9 +330,11 @@
 - [An apostrophe in a name moves a RAW bus out of its area](files/apostrophe-in-a-name-moves-a-bus-out-of-its-area.md)
 - [Of two ZIPs whose files have the same names, only the last is read](files/archives-with-like-file-names-lose-a-country.md)
 - [`--area` dropped the rating of a winding that feeds an outsider](files/area-import-drops-the-rating-of-an-own-winding.md)
+- [An area's import dropped the taps of its infeeds without a word](files/area-import-drops-the-taps-of-its-infeeds.md)
 - [The flow to a non-member stayed that of the first RAW export](files/area-import-freezes-the-flow-to-outsiders.md)
 - [`--area` is refused for a neighbour's equipment](files/area-import-is-refused-for-a-neighbours-equipment.md)
 - [A breaker to an outsider carried nothing](files/area-import-loses-the-flow-over-a-border-breaker.md)
+- [An area's import mishandled overload management at a tie](files/area-import-mishandles-overload-management-at-a-tie.md)
 - [`--area` misjudges the flow through three windings](files/area-import-misjudges-the-flow-through-three-windings.md)
 - [A line with a blank circuit is no tie after an upgrade](files/blank-circuit-loses-its-tie-in-an-upgrade.md)
 - [A border switched off the load at a bay](files/borders-switch-off-a-boundarys-load.md)
@@ -567,6 +569,7 @@
 - [In a node-breaker file, a tie that is disconnected at the boundary point carries power](files/tie-open-at-its-boundary-end-carries-power.md)
 - [A tie that opened at its from end got every export refused](files/tie-open-at-its-from-end-stops-the-feed.md)
 - [A tie that is open at the boundary point gives its charging to the wrong country](files/tie-open-at-the-boundary-charges-the-wrong-side.md)
+- [A tie to an isolated bus kept half its charging](files/tie-to-an-isolated-bus-keeps-half-its-charging.md)
 - [A tie with a padded circuit was no tie](files/tie-with-a-padded-circuit-is-no-tie.md)
 - [With `--area`, a line that the neighbours write from opposite ends is no tie](files/tie-written-from-its-other-end-is-no-tie.md)
 - [A step of a tie's second ratio registers a model](files/ties-second-ratio-registers-a-model.md)

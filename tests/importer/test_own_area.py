@@ -1,6 +1,8 @@
 """What --area makes of the equipment at its border, and beyond."""
 
 import math
+import subprocess
+from pathlib import Path
 
 import pytest
 import raw_records
@@ -106,3 +108,29 @@ def test_a_tie_of_no_impedance_carries_an_outsiders_load(read):
     ring.loads["5,'1'"] = 40
     model = read(ring.raw().replace(b"2,5,'1',0.005,0.05,0.02", b"2,5,'1',0,0.0001,0"), own=True, area=1)
     assert float(model.row("tie", "L-2-5-1")["p_mw"]) or "L-2-5-1" in model.said, "it carries nothing"
+
+
+def test_a_tie_to_an_isolated_bus_is_open(read):
+    def status(case):
+        return read(raw(case), own=True, area=1).row("tie", "T-2-4-1")["status"]
+
+    assert (status(EAST), status(changed(EAST, "bus", "ide=4", row=3))) == ("1", "0")
+
+
+def test_a_neighbours_tap_that_holds_an_own_bus_is_listed(read):
+    case = changed(EAST, "transformer", "cod1=1 cont1=4 vma1=1.01 vmi1=0.99")
+    assert read(raw(case), own=True, area=2).lists("left out", "T-2-4-1")
+    assert not read(raw(EAST), own=True, area=2).lists("left out", "T-2-4-1")
+
+
+@pytest.mark.parametrize(("line", "side"), [("Tie", "TWO"), ("Tie", "ONE"), ("Inner", "TWO")])
+def test_overload_management_stays_if_it_watches_an_own_end_and_is_listed_otherwise(
+    program, read, tmp_path, line, side
+):
+    script = Path(__file__).with_name("write_overload_management.py")
+    subprocess.run([program.importers_python, script, tmp_path / "grid.xiidm", line, side], check=True)
+    model = read((tmp_path / "grid.xiidm").read_bytes(), own=True, area=2)
+    is_own = (line, side) == ("Tie", "TWO")
+    assert [row["end"] for row in model.rows("scheme")] == ["from"] * is_own
+    assert model.lists("left out", "Relief") != is_own
+    assert not read((tmp_path / "grid.xiidm").read_bytes(), own=True, area=1).rows("scheme")

@@ -37,6 +37,7 @@ def keep_area(model: Model, options: Options, case: Case | None, balance: Balanc
     switches, in_file = model["switch"], model.names()
     refuse("switches between areas", switches.name[inside[switches.from_bus] != inside[switches.to_bus]])
     _cut_dc_lines(model, inside, options.boundaries or frozenset(), case.nodes if case else {})
+    _drop_schemes_that_watch_abroad(model, inside)
     _cut_branches(model, inside, options, case, balance)
     for table in ("shunt", "tap"):
         if model.count(table) and "regulated_bus" in (rows := model[table]):
@@ -67,6 +68,23 @@ def _drop_transformers_abroad(model: Model) -> None:
     what = "transformers whose star point is in another area, so that only that center can list their outage"
     model.remarks += listed(what, wholes.name[~is_here & wholes.index.isin(branches.transformer)])
     model.keep("transformer", is_here)
+
+
+def _drop_schemes_that_watch_abroad(model: Model, inside: Any) -> None:
+    """Before the branches are cut. A center's own end of a tie then is its from end."""
+    if not model.count("action"):
+        return
+    schemes, branches, switches = model["scheme"], model["branch"], model["switch"]
+    watches, watched = (schemes.watched_branch != NONE).to_numpy(), branches.iloc[schemes.watched_branch]
+    abroad = watches & ~inside[np.where(schemes.end == "from", watched.from_bus, watched.to_bus)]
+    schemes.loc[watches & ~inside[watched.from_bus], "end"] = "from"
+    own = [
+        *switches.name[inside[switches.from_bus]],
+        *branches.name[inside[branches.from_bus] | inside[branches.to_bus]],
+    ]
+    acts_here = schemes.index.isin(model["action"].scheme[model["action"].element.isin(own)])
+    model.remarks += listed("schemes that watch another area, left out", schemes.name[abroad & acts_here])
+    model.keep("scheme", ~abroad)
 
 
 def _drop_schemes_abroad(model: Model) -> None:
@@ -206,6 +224,7 @@ def _cut_branches(model: Model, inside: Any, options: Options, case: Case | None
     (flow, start, end), (ratios, _) = midpoint_flows(model, inside), ratios_and_factors(model)
     lacks_voltage, has_gap = lack_voltages(model, inside)
     far_buses = np.where(arrives, branches.from_bus, branches.to_bus)
+    branches.loc[cut & ~model["bus"].status.to_numpy(bool)[far_buses], "status"] = False
     flow = np.where(lacks_voltage | balance.is_dead[far_buses], 0, np.where(arrives, -flow, flow))
     is_false = cut & branches.status.to_numpy(bool) & balance.are_false(branches, far_buses, flow.real)
     what = "ties that carry no real flow unless a member has their other half, since the file holds no solution there"
@@ -221,6 +240,9 @@ def _cut_branches(model: Model, inside: Any, options: Options, case: Case | None
         refuse(
             "ties whose impedance follows their taps", taps.name[cut[taps.branch] & taps.index.isin(steps.tap[varies])]
         )
+        watches_here = np.where(taps.regulated_bus == NONE, taps.end == "to", inside[taps.regulated_bus])
+        is_lost = taps.regulates & np.where(arrives[taps.branch], watches_here, cut[taps.branch] & (taps.end == "to"))
+        model.remarks += listed("controls of taps that act across a tie's midpoint, left out", taps.name[is_lost])
         taps["regulates"] &= ~(cut[taps.branch] & (taps.end == "to"))
         model.keep("tap", ~arrives[taps.branch])
     if model.count("limit"):
