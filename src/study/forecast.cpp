@@ -9,6 +9,7 @@
 #include "base/check.hpp"
 #include "grid/formats/csv.hpp"
 #include "grid/formats/text.hpp"
+#include "grid/model/admitted_changes.hpp"
 #include "grid/model/counterparts.hpp"
 #include "grid/model/fields.hpp"
 #include "grid/model/names.hpp"
@@ -55,7 +56,7 @@ std::string StoredForecast::encode() const {
 }
 
 grid::Snapshot read_forecast(std::string_view rows, const grid::Grid& given_for, const grid::Grid& studied) {
-  const grid::Snapshot given = grid::read_changes(rows, file_name, given_for);
+  const grid::Snapshot given = grid::read_admitted_changes(rows, file_name, given_for);
   grid::Counterparts counterparts(given_for, studied);
   grid::Readings moved(studied);
   for (const grid::Reading& reading : given.readings) {
@@ -68,6 +69,11 @@ grid::Snapshot read_forecast(std::string_view rows, const grid::Grid& given_for,
     moved.add({reading.field, *row, reading.value});
   }
   return moved.snapshot();
+}
+
+grid::Snapshot admit_forecast(std::string_view rows, const grid::Grid& in_use) {
+  grid::read_changes(rows, file_name, in_use);
+  return read_forecast(rows, in_use, in_use);
 }
 
 grid::Snapshot read_forecast_for_any(std::string_view rows, std::span<const grid::Grid* const> given_for,

@@ -24,6 +24,8 @@ struct StoredForecast {
 
 /// The readings for the same equipment in the `studied` model. Throws InputError if that model lacks some of it.
 grid::Snapshot read_forecast(std::string_view rows, const grid::Grid& given_for, const grid::Grid& studied);
+/// The same for a new one, whose text is judged here and never again.
+grid::Snapshot admit_forecast(std::string_view rows, const grid::Grid& in_use);
 
 /// The same for a forecast that was given for one of these models, the likeliest first, or with none for `studied`.
 /// Also throws if another of them is null, or takes the rows for other equipment.

@@ -22,6 +22,8 @@ class CsvReader : public CsvRows {
   /// position in `columns`. No line that reads as a row of data is passed over as a title or a remark.
   CsvReader(std::string_view text, std::string_view file_name, std::initializer_list<std::string_view> columns);
 
+  /// For text that has been judged before.
+  void trust_commas() { splits_.reset(); }
   /// Moves to the next row with content. False at the end of the file.
   bool next();
   /// Whether only blank rows follow.

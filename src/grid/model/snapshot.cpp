@@ -10,6 +10,7 @@
 #include "base/check.hpp"
 #include "grid/formats/csv.hpp"
 #include "grid/formats/text.hpp"
+#include "grid/model/admitted_changes.hpp"
 #include "grid/model/bus_cells.hpp"
 #include "grid/model/fields.hpp"
 #include "grid/model/names.hpp"
@@ -53,6 +54,13 @@ class SnapshotReader {
                       excerpt(unended_)));
     }
     return snapshot;
+  }
+
+  Snapshot read_admitted() {
+    csv_.trust_commas();
+    read_rows();
+    bus_cells_.require_one_meaning(file_name_);
+    return readings_.snapshot();
   }
 
  private:
@@ -190,6 +198,10 @@ Snapshot read_snapshot(std::string_view text, std::string_view file_name, const 
 
 Snapshot read_changes(std::string_view text, std::string_view file_name, const Grid& grid) {
   return SnapshotReader(text, file_name, grid, Coverage::study).read(std::nullopt);
+}
+
+Snapshot read_admitted_changes(std::string_view text, std::string_view file_name, const Grid& grid) {
+  return SnapshotReader(text, file_name, grid, Coverage::study).read_admitted();
 }
 
 void judge_state(const Grid& grid, const Snapshot& snapshot, std::string_view file_name, Physics physics) {

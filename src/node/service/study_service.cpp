@@ -356,7 +356,7 @@ void StudyService::check_forecast(std::string rows, const SharedInputs& latest, 
       const grid::Grid& grid = latest->solver->model().grid;
       study::Inputs inputs = *latest;
       study::refuse_bare_header(rows);
-      inputs.lay_over(study::read_forecast(rows, grid, grid));
+      inputs.lay_over(study::admit_forecast(rows, grid));
       inputs.apply("", "the forecast");
       if (newest) {
         study::refuse_ambiguous_forecast(rows, grid, newest->model().grid);
