@@ -264,6 +264,7 @@
 - [A dead tie fired its scheme](controls/dead-tie-fires-its-scheme.md)
 - [A neighbour's devices left a solvable stage undetermined](controls/devices-in-two-islands-leave-a-stage-undetermined.md)
 - [A unit with a huge PMAX lost its room to go down](controls/huge-pmax-loses-its-room-down.md)
+- [A capacitor bank that was off was said to step down](controls/idle-raw-capacitor-is-said-to-step.md)
 - [Iron losses stayed when a transformer opened](controls/iron-losses-stay-when-a-transformer-opens.md)
 - [A huge PMAX got the snapshot refused](controls/largest-number-as-pmax.md)
 - [A huge reactive limit gave a unit 0 MVAr](controls/largest-number-as-reactive-limit.md)
@@ -336,6 +337,7 @@
 - [A breaker to an outsider carried nothing](files/area-import-loses-the-flow-over-a-border-breaker.md)
 - [An area's import mishandled overload management at a tie](files/area-import-mishandles-overload-management-at-a-tie.md)
 - [`--area` misjudges the flow through three windings](files/area-import-misjudges-the-flow-through-three-windings.md)
+- [An automatic split cut at a rated switch](files/automatic-split-cuts-at-a-rated-switch.md)
 - [A line with a blank circuit is no tie after an upgrade](files/blank-circuit-loses-its-tie-in-an-upgrade.md)
 - [A border switched off the load at a bay](files/borders-switch-off-a-boundarys-load.md)
 - [Two injections at a boundary point count as none, and a disconnected one counts](files/boundary-injections-are-lost-or-invented.md)
@@ -419,6 +421,7 @@
 - [Three readings registered a model in each cycle](files/drifting-readings-register-a-model-each-cycle.md)
 - [An equivalent branch at a border acted as a transformer](files/equivalent-branch-at-a-border-gets-a-false-ratio.md)
 - [An external grid's setpoint overruled that of the machine beside it](files/equivalent-overrules-a-machines-setpoint.md)
+- [An estimator's mismatches register a model each cycle](files/estimators-mismatches-register-a-model-each-cycle.md)
 - [An export from a fast clock was never submitted](files/export-from-a-fast-clock-is-never-submitted.md)
 - [An export from before the first file brought its topology back](files/export-older-than-the-first-file-brings-its-topology-back.md)
 - [An extended ward made real power](files/extended-ward-makes-real-power.md)
@@ -504,6 +507,7 @@
 - [pandapower's external grid does not hold its voltage](files/pandapower-slack-does-not-hold-its-voltage.md)
 - [A pandapower file's stored options are ignored](files/pandapower-stored-options-are-ignored.md)
 - [A pandapower tap at the star point was ignored](files/pandapower-tap-at-the-star-point-is-ignored.md)
+- [A phase shifter between its steps registers a model each cycle](files/phase-shifter-between-steps-registers-a-model-each-cycle.md)
 - [A phase shifter that is to hold a line's flow holds its own, and steps the wrong way](files/phase-shifter-holds-its-own-flow-for-a-lines.md)
 - [A plant behind step-up transformers lost share with a unit](files/plant-behind-step-ups-loses-its-share.md)
 - [Buses that only a non-member feeds are dark](files/pocket-fed-by-an-outsider-is-dark.md)
@@ -540,12 +544,15 @@
 - [A restarted importer took an unsolved export](files/restarted-importer-takes-an-unsolved-export.md)
 - [Retiring the last record of a UCTE file got every export refused](files/retired-ucte-line-gets-every-export-refused.md)
 - [A transformer that neighbours write from opposite ends founds no federation](files/reversed-transformer-founds-no-federation.md)
+- [A ring that a non-member feeds at both ends loses a half](files/ring-fed-at-both-ends-loses-a-half.md)
 - [Rounded voltages decided the flow over a border breaker](files/rounded-voltages-decide-a-border-breakers-flow.md)
 - [Rows above the header were dropped](files/rows-above-the-header-dropped.md)
 - [Short rows of a model take gigabytes](files/short-rows-of-a-model-take-gigabytes.md)
+- [A shunt between two steps settles past its rating](files/shunt-between-steps-settles-past-its-rating.md)
 - [A non-member's plant of 6 MW carried 90](files/small-plant-abroad-carries-a-pocket.md)
 - [One small unit got a fed area's exports refused](files/small-unit-gets-a-fed-area-refused.md)
 - [A solar plant makes a cut-off feeder the main part](files/solar-plant-makes-a-cut-off-feeder-the-main-part.md)
+- [Solved tap positions are passed over](files/solved-tap-positions-are-passed-over.md)
 - [A center with a second line to one boundary point cannot import its file](files/spare-line-at-a-boundary-point-refuses-the-center.md)
 - [Losing the spur to a small unit blacked out a fed area](files/spur-to-a-small-unit-blacks-out-a-fed-area.md)
 - [Closing a converter's breaker got every snapshot refused](files/stop-line-moves-a-terminal.md)

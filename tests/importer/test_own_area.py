@@ -6,7 +6,10 @@ from pathlib import Path
 
 import pytest
 import raw_records
+from assessing import own_files
 from cgmes_case import of
+from founding import submitted
+from open_bugs import open_bug, promised
 from raw_records import LINK, PLAIN, SPLIT, changed, network, raw
 from raw_ring import Ring
 from sample_networks import FEEDERS, SHIFTER, linked_countries, ucte
@@ -134,3 +137,23 @@ def test_overload_management_stays_if_it_watches_an_own_end_and_is_listed_otherw
     assert [row["end"] for row in model.rows("scheme")] == ["from"] * is_own
     assert model.lists("left out", "Relief") != is_own
     assert not read((tmp_path / "grid.xiidm").read_bytes(), own=True, area=1).rows("scheme")
+
+
+@open_bug("ring-fed-at-both-ends-loses-a-half")
+def test_a_ring_that_a_non_member_feeds_at_both_ends_loses_nothing_when_it_opens(program, tmp_path):
+    ring = network(
+        bus=[
+            "ibus=1 baskv=230 ide=3 area=2 vm=1.02",
+            *(f"ibus={bus} baskv=230 vm=1.0145 va=-1.938" for bus in (2, 3)),
+        ],
+        load=[f"ibus={bus} pl=70 ql=10" for bus in (2, 3)],
+        generator=["ibus=1 pg=140 pt=900 pb=0 vs=1.02"],
+        acline=[f"ibus={one} jbus={other} xpu=0.05" for one, other in ((1, 2), (2, 3), (1, 3))],
+    )
+    with own_files(program, tmp_path, {"own": raw(ring)}) as centers:
+        replica, watcher = centers["own"]
+        submitted(watcher.take("1.raw", raw(ring)))
+        assert replica.outcome(1)["state"] == "published"
+        area = replica.get("/v1/solutions/1/area")
+    key = next(row["key"] for row in area["contingencies"] if row["id"].startswith("L-2-3"))
+    promised(not [row for row in area["losses"] if row["contingency"] == key], "one town goes dark")

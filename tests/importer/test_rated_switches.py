@@ -8,6 +8,7 @@ from assessing import assessed_with, assessment, imported_area, mvar_at, study_o
 from cgmes_case import packed, valley
 from founding import submitted
 from importing import Watcher, areas, imported, published
+from named_networks import write_study
 from raw_records import SPLIT, changed, network, raw, record
 from sample_networks import COUPLER, FEEDERS, STATION, replaced, ucte
 
@@ -180,3 +181,18 @@ def test_listed_switches_leave_a_loops_flows_alone(program, tmp_path, switches, 
         [area] = areas(federation)
     mw = [each["p_from_mw"] for each in area["branches"] if "Sw" in each["name"]]
     assert mw == pytest.approx(expected_mw, abs=0.5)
+
+
+def test_no_border_parts_a_rated_switch(program, tmp_path):
+    tables = {
+        "bus": "name,base_kv,reference; Hill,380,1; Left,380,; Gauge,380,; Right,380,",
+        "branch": "name,from_bus,to_bus,x_pu,rate_a_mva; Line,Hill,Left,0.02,; Coupler,Left,Gauge,0,200",
+        "switch": "name,from_bus,to_bus; Coupler,Gauge,Right",
+        "gen": "name,bus,pg_mw,pmax_mw; Main,Hill,0,900; One,Left,100,200; Other,Right,100,200",
+        "load": "name,bus,p_mw,q_mvar; Town,Left,200,500",
+    }
+    study = write_study(tmp_path / "study", tables, "Line,branch,Line")
+    assert program.run("split", study, tmp_path / "three", "--areas", 3).returncode == 2
+    with published(program, study, "--areas", 2) as federation:
+        mvar = {unit["name"]: unit["q_mvar"] for area in areas(federation) for unit in area["generators"]}
+    assert mvar["One"] == pytest.approx(mvar["Other"], abs=0.1)

@@ -251,8 +251,16 @@ Topology inseparable_nodes(const Grid& whole, std::span<const Outage> outages, b
                            : join_group(Table::voltage_level, level, node);
     }
   }
+  std::set<BusIndex> switched;
   for (const Switch& each : equipment.switches) {
     join(each.from, each.to);
+    switched.insert({each.from, each.to});
+  }
+  for (const Branch& each : whole.branches) {  // Such a branch may bear the switch's rating.
+    if (each.circuit.x_pu == 0 && each.circuit.r_pu == 0 &&
+        (switched.contains(each.from) || switched.contains(each.to))) {
+      join(each.from, each.to);
+    }
   }
   for (std::size_t branch = 0; branch < whole.branches.size(); ++branch) {
     join_group(Table::transformer, equipment.branches[branch].transformer, whole.branches[branch].from);

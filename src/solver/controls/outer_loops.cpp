@@ -13,7 +13,8 @@ using grid::Table;
 using grid::TableRow;
 
 /// A device's positions, in the order that raises what it watches.
-std::vector<std::int32_t> ordered_positions(const grid::Movables& movables, const Watch& watch, int sense) {
+std::vector<std::int32_t> ordered_positions(const grid::Movables& movables, const Watch& watch, int sense,
+                                            double present) {
   std::vector<std::pair<double, std::int32_t>> effects;
   if (watch.device.table == Table::tap) {
     for (const grid::TapStep* step : movables.steps_of_tap(watch.device.position)) {
@@ -24,7 +25,11 @@ std::vector<std::int32_t> ordered_positions(const grid::Movables& movables, cons
     for (const grid::ShuntStep* step : steps) {
       effects.emplace_back(step->b_mvar, step->position);
     }
-    if (std::ranges::count(steps, 0, &grid::ShuntStep::position) == 0) {
+    // Position 0 needs no row. It is no further step if a row gives nothing either.
+    const auto stands_for_0 = [present](const grid::ShuntStep* step) {
+      return step->position == 0 || (step->b_mvar == 0 && step->g_mw == 0 && present != 0);
+    };
+    if (std::ranges::none_of(steps, stands_for_0)) {
       effects.emplace_back(0, 0);
     }
   }
@@ -68,10 +73,10 @@ class Steps final : public OuterLoop {
   static std::optional<std::int32_t> next_position(const grid::Movables& movables, const Excursion& excursion,
                                                    const Progress& progress) {
     const auto [table, row] = excursion.watch->device;
-    const std::vector<std::int32_t> positions = ordered_positions(movables, *excursion.watch, excursion.sense);
     const grid::Field field = table == Table::tap ? grid::Field::tap_position : grid::Field::shunt_position;
-    const auto next = std::ranges::find(positions, movables.setting(field, row, progress.moves)) - positions.begin() +
-                      way_of(excursion);
+    const double present = movables.setting(field, row, progress.moves);
+    const std::vector<std::int32_t> positions = ordered_positions(movables, *excursion.watch, excursion.sense, present);
+    const auto next = std::ranges::find(positions, present) - positions.begin() + way_of(excursion);
     return next >= 0 && next < std::ssize(positions) ? std::optional(positions[next]) : std::nullopt;
   }
 

@@ -14,7 +14,7 @@ from tieline.importer.cgmes.passive import Passive
 from tieline.importer.cgmes.regulation import controls_of, sign_at, voltage_bands
 from tieline.importer.circuits import ENDS, add_branches, add_three_windings, add_two_windings
 from tieline.importer.model import NONE, Model
-from tieline.importer.refusal import listed, refuse
+from tieline.importer.refusal import listed, refuse, solved_elsewhere
 
 AT_FAR_END = {"ratio": -1, "r_factor": 0.5, "x_factor": 0.5, "g_factor": -0.5, "b_factor": -0.5}
 """The steps of a tap at the second of two windings are stated at the first. These powers of them are linear again."""
@@ -86,6 +86,9 @@ class Branches:
         unstated = ids[np.isnan(stated)]
         model.remarks += listed("tap changers that the SSH does not state, taken at their normal step", unstated)
         stated[np.isnan(stated)] = objects.required("TapChanger.normalStep", unstated)
+        model.remarks += solved_elsewhere(
+            ids, stated, objects.solved("SvTapStep.position", "SvTapStep.TapChanger", ids)
+        )
         steps = self._passive.steps.assign(tap=taps.index.get_indexer(self._passive.steps.index))
         low = np.maximum(steps.groupby("tap").position.min(), objects.numbers("TapChanger.lowStep", ids))
         high = np.minimum(steps.groupby("tap").position.max(), objects.numbers("TapChanger.highStep", ids))

@@ -23,7 +23,7 @@ from tieline.importer.injections import (
     voltage_regulation,
 )
 from tieline.importer.model import BASE_MVA, NONE, POOLED, Model
-from tieline.importer.refusal import listed, refuse
+from tieline.importer.refusal import listed, refuse, solved_elsewhere
 
 CURVES = (
     "SynchronousMachine.InitialReactiveCapabilityCurve EquivalentInjection.ReactiveCapabilityCurve "
@@ -139,6 +139,10 @@ class Devices:
         refuse(
             "objects whose ShuntCompensator.sections is out of its range", names[(stated < 0) | (stated > counts - 1)]
         )
+        solved = objects.solved(
+            "SvShuntCompensatorSections.sections", "SvShuntCompensatorSections.ShuntCompensator", names
+        )
+        model.remarks += solved_elsewhere(names, stated, solved)
         positions, rest = np.round(stated).astype(int), np.zeros(len(names), complex)
         for row in np.flatnonzero(positions != stated):
             rest[row] = np.interp(stated[row], np.arange(counts[row]), ladders[row]) - ladders[row][positions[row]]

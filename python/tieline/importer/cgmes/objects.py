@@ -146,6 +146,11 @@ class Objects:
             raise
         return np.where(np.isnan(numbers), default, numbers)
 
+    def solved(self, attribute: str, owner: str, names: Any) -> Any:
+        """What the state variable of each object has, or NaN. `owner` is the variable's reference to it."""
+        variables = {name: variable for variable, name in self[owner].items()}
+        return self.numbers(attribute, np.array([variables.get(name, "") for name in names], dtype=object))
+
     def required(self, attribute: str, names: Any) -> Any:
         numbers = self.numbers(attribute, names)
         refuse(f"objects without {attribute}", np.asarray(names)[~np.isfinite(numbers)])

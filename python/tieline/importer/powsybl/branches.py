@@ -16,7 +16,7 @@ from tieline.importer.powsybl.details import Details
 from tieline.importer.powsybl.limits import add_limits
 from tieline.importer.powsybl.nodes import Nodes
 from tieline.importer.powsybl.tables import names_of
-from tieline.importer.refusal import listed
+from tieline.importer.refusal import listed, solved_elsewhere
 
 
 class Branches:
@@ -78,6 +78,7 @@ class Branches:
         ends = ends[ends.element.isin(taps.index)]
         branch = ends.set_index(["element", "side"]).branch.reindex(keys(taps)).to_numpy(int)
         names = self._model["branch"].name.to_numpy()[branch] + f" {what}"
+        self._model.remarks += solved_elsewhere(names, taps.tap, taps.solved_tap_position)
         rows = self._model.add("tap", name=names, branch=branch, position=taps.tap, **control)
         self._model.add("tap_step", tap=rows[keys(taps).get_indexer(keys(steps))], **dict(tap_steps(steps).items()))
 

@@ -23,7 +23,7 @@ from tieline.importer.model import BASE_MVA, NONE, Model
 from tieline.importer.powsybl.details import Details
 from tieline.importer.powsybl.nodes import Nodes
 from tieline.importer.powsybl.tables import bounded, is_remote, names_of
-from tieline.importer.refusal import listed, refuse
+from tieline.importer.refusal import listed, refuse, solved_elsewhere
 
 
 class Devices:
@@ -58,6 +58,7 @@ class Devices:
         shunts, (names, labels, bus), connected = self._placed("shunt_compensators")
         watched = self._nodes.watched(shunts.regulated_element_id, shunts.regulating_bus_id)
         regulates = shunts.regulating.to_numpy(bool) & (watched != NONE)
+        self._model.remarks += solved_elsewhere(names, shunts.section_count, shunts.solved_section_count)
         half_band = shunts.target_deadband.fillna(0) / 2
         rows = self._model.add(
             "shunt",
