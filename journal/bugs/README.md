@@ -489,6 +489,7 @@
 - [A neighbour's equipment got files other than RAW refused](files/neighbours-equipment-refuses-other-formats.md)
 - [A neighbour's idle unit got a RAW file refused](files/neighbours-idle-unit-gets-the-raw-file-refused.md)
 - [With `--area`, a neighbour's transformer is lost by one winding](files/neighbours-transformer-is-lost-by-one-winding.md)
+- [A new import was refused until the activation, with no word of why](files/new-import-is-refused-until-the-activation.md)
 - [Nobody judges an outsider's end of a tie](files/nobody-judges-an-outsiders-end.md)
 - [Octave's blocks were misread](files/octave-blocks-misread.md)
 - [The importer took an older default list for the user's own](files/older-default-list-is-refused.md)

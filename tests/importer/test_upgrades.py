@@ -143,3 +143,13 @@ def test_the_default_list_of_an_import_that_found_other_equipment_is_known_as_th
             (center / name).write_bytes((tmp_path / "own" / name).read_bytes())
         with Watcher(program, file, center, tmp_path / "exports") as watcher:
             submitted(watcher.take("2.raw", file.read_bytes()))
+
+
+def test_the_last_release_names_the_upgrade_when_it_refuses_a_new_import(program, study, tmp_path):
+    upgrade = from_last_release(tmp_path / "installed")
+    (tmp_path / "ring.raw").write_bytes(Ring().raw())
+    program.succeed("import", tmp_path / "ring.raw", tmp_path / "own", "--area", 1)
+    with Deployment(upgrade.old, study, tmp_path, "--replicas", 1).running() as federation:
+        install(federation, replica := federation.replicas[0], upgrade.new)
+        result = upgrade.new.run("submit", replica.folder, "--model", tmp_path / "own/model.csv")
+    assert result.returncode == 2 and "pmin_mw" in result.stderr and f"protocol {upgrade.protocol}" in result.stderr

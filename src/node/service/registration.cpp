@@ -55,6 +55,22 @@ void refuse_too_many_rows(std::string_view text, std::string_view file_name, boo
   }
 }
 
+/// The next release's importer may write columns that this program does not know.
+Answered<Registration> naming_any_upgrade(Answered<Registration> done, const ledger::ProtocolStatus& upgrade) {
+  if (!upgrade.next) {
+    return done;
+  }
+  return [done = std::move(done), active = upgrade.own.spoken, next = *upgrade.next](Answer<Registration> answer) {
+    if (auto* refusal = std::get_if<Refusal>(&answer)) {
+      refusal->message += fmt::format(
+          ". A later release's import may need protocol {}; while {} is active, `import --watch` sends the earlier "
+          "form",
+          next, active);
+    }
+    done(std::move(answer));
+  };
+}
+
 class Registering : public std::enable_shared_from_this<Registering> {
  public:
   Registering(const ClientService::Context& context, ModelFiles files, Answered<Registration> done)
@@ -66,10 +82,11 @@ class Registering : public std::enable_shared_from_this<Registering> {
       return self->read_files(center, key, physics, boundaries);
     };
     compute_answer(context_.runtime, Urgency::read, std::move(read),
-                   then<Blob>(done_, [self = shared_from_this()](Blob blob) {
-                     self->blob_ = std::move(blob);
-                     self->context_.store.rank_models(std::bind_front(&Registering::find_in_force, self));
-                   }));
+                   then<Blob>(naming_any_upgrade(done_, context_.ledger.protocol_status()),
+                              [self = shared_from_this()](Blob blob) {
+                                self->blob_ = std::move(blob);
+                                self->context_.store.rank_models(std::bind_front(&Registering::find_in_force, self));
+                              }));
   }
 
  private:
