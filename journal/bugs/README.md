@@ -1041,6 +1041,8 @@
 - [The ends of studies are never removed](studies/ends-of-studies-are-never-removed.md)
 - [Estimates of pockets were off, with nothing changed](studies/estimates-of-pockets-were-off.md)
 - [Estimates leaned on what a stand-in cannot know](studies/estimates-that-lean-on-a-stand-in.md)
+- [A unit's factor ignored its capability curve](studies/factor-ignores-the-capability-curve.md)
+- [Lines were listed as transformers](studies/factors-misname-transformers.md)
 - [A forecast changed another load in a new model](studies/forecast-changes-the-wrong-load-in-a-new-model.md)
 - [A forecast for an idle node is ignored](studies/forecast-for-an-idle-node-is-ignored.md): If a UCTE node draws 0 MW in the snapshot, a forecast of its load is confirmed and has no effect.
 - [A forecast without rows counted as one](studies/forecast-without-rows-counts-as-a-forecast.md)
@@ -1051,7 +1053,12 @@
 - [Sound studies failed beside a neighbour on 0.7.0](studies/old-neighbour-gets-sound-studies-refused.md)
 - [A minority's partial cuts made studies late](studies/partial-cuts-make-studies-late.md)
 - [A plan that set off a scheme was called a cure](studies/plan-sets-off-a-scheme.md)
+- [Python's relief left out why the plan stopped](studies/python-relief-hides-the-setback.md)
 - [A relief in another model crashed the center's replicas](studies/relief-across-models-crashes-the-center.md)
+- [A relief said that no control helps, though a listed one cured](studies/relief-denies-that-a-listed-control-helps.md)
+- [A plan left out the limit that stopped it](studies/relief-omits-the-limit-that-stops-it.md)
+- [A plan shed a dispatchable load](studies/relief-sheds-a-dispatchable-load.md)
+- [A plan never moved the setpoint of a plant at a reactive limit](studies/relief-skips-a-plant-at-its-reactive-limit.md)
 - [A forecast's own second try was called overtaken](studies/repeated-forecast-is-called-overtaken.md)
 - [One shared study had other results at other centers](studies/shared-study-differs-between-centers.md)
 - [A forecast that 0.8.0 had confirmed failed every look-ahead](studies/stored-forecast-fails-studies-after-the-activation.md)

@@ -111,7 +111,7 @@ def _frame(rows: list[Any], columns: str) -> pd.DataFrame:
 
 @dataclass(frozen=True, eq=False)
 class Relief(Marks):
-    """At a center that did not ask, only `contingency`, `factors` and `ties` are not None."""
+    """At a center that did not ask, only `contingency`, `stage`, `factors` and `ties` are not None."""
 
     kind: Literal["flow", "voltage"] | None
     element: int | None
@@ -135,11 +135,18 @@ class Relief(Marks):
     worsened: pd.DataFrame | None
     obstacles: pd.DataFrame | None
     """The limits that hold the plan back."""
+    setback: str | None
+    """Why a plan that does not cure ends there, beside its obstacles."""
+    unused: tuple[str, ...] | None
+    """The fields of controls that would help, and which such a plan does not move."""
+    mw: float | None
+    """What the plan's units rise by."""
+    stage: str
 
     @classmethod
     def of(cls, answer: Any) -> Relief:
         plan = answer["plan"]
-        figures = "kind", "element", "contingency", "value", "limit", "unit", "after", "cured"
+        figures = "kind", "element", "contingency", "stage", "value", "limit", "unit", "after", "cured"
         limits = {
             name: plan and _marked(_rows(answer[name], "kind element contingency value limit"), answer)
             for name in ("new_violations", "worsened", "obstacles")
@@ -152,6 +159,9 @@ class Relief(Marks):
             plan=plan
             and pd.read_csv(io.StringIO(plan["changes"]), dtype=str, keep_default_na=False).query("table != 'end'"),
             moves=plan and _rows(plan["moves"], "table element field from to"),
+            setback=plan and plan["setback"],
+            unused=plan and tuple(plan.get("unused", ())),
+            mw=plan and plan["mw"],
             **limits,
         )
 

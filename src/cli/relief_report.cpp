@@ -67,8 +67,11 @@ void print_limits(const Json& violations, std::string_view title, const Names& n
 std::string verdict_on(const Json& relief) {
   const bool is_cured = relief.at("cured") == true;
   if (relief.at("plan").at("moves").empty()) {
+    const Json setback = relief.at("plan").value("setback", Json());
     return is_cured ? "It needs no plan."
-                    : "NOT CURED: no plan helps that keeps this center's balance. Share it to ask a neighbour.";
+           : setback.is_null() || setback == "other_controls"
+               ? "NOT CURED: no plan helps that keeps this center's balance. Share it to ask a neighbour."
+               : "NOT CURED: no plan was found. Share it to ask a neighbour.";
   }
   const std::string after = amount_text(relief, "after");
   if (is_cured) {
@@ -77,17 +80,36 @@ std::string verdict_on(const Json& relief) {
         "Other outages and other centers are not assessed.",
         after);
   }
-  return fmt::format("NOT CURED: an AC solve with this plan, the most that this center can do, gives {}{}.", after,
+  return fmt::format("NOT CURED: an AC solve with this plan gives {}{}.", after,
                      relief.at("new_violations").empty() ? "" : ", and new violations");
+}
+
+void print_end(const Json& plan) {
+  constexpr std::array<std::pair<std::string_view, std::string_view>, 4> setbacks{
+      {{"no_solution", "A larger plan had no solution."},
+       {"lost_load", "A larger plan lost more load."},
+       {"other_stage", "A larger plan made it worse in the outage's other stage."},
+       {"search_ended", "The search ended there, and another plan may do more."}}};
+  for (const auto& [name, text] : setbacks) {
+    if (plan.value("setback", Json()) == name) {
+      fmt::print("{}\n", text);
+    }
+  }
+  const Json unused = plan.value("unused", Json::array());
+  std::vector<std::string_view> titles;
+  for (const Kind& kind : kinds) {
+    if (std::ranges::any_of(unused, [&](const Json& field) { return is_of(kind, {{"field", field}}); })) {
+      titles.emplace_back(kind.title);
+    }
+  }
+  if (!titles.empty()) {
+    fmt::print("These would help, and the plan does not move them: {}.\n", fmt::join(titles, ", "));
+  }
 }
 
 void print_plan(const Json& relief, const Names& names, std::size_t rows) {
   fmt::print("{}\n", verdict_on(relief));
-  if (const Json setback = relief.at("plan").value("setback", Json()); !setback.is_null()) {
-    fmt::print("A larger plan {}.\n", setback == "no_solution" ? "had no solution"
-                                      : setback == "lost_load" ? "lost more load"
-                                                               : "made it worse in the outage's other stage");
-  }
+  print_end(relief.at("plan"));
   Table table({"control", "field", ">from", ">to"});
   Json::array_t moves = relief.at("plan").at("moves");
   std::ranges::stable_sort(moves, std::greater{}, [](const Json& move) {

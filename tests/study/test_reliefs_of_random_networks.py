@@ -116,12 +116,15 @@ def check_plan(desk, counts):
         room, by = rooms.get((move["table"], move["element"], move["field"]), {}), move["to"] - move["from"]
         if (most := room.get("up" if by > 0 else "down")) is not None and abs(by) > most + 1e-6:
             yield f"{move} leaves its room"
+        if move["field"] == "pg" and move["from"] < 0 < by:
+            yield f"{move} sheds load"
     if abs(sum(move["to"] - move["from"] for move in moves if move["field"] == "pg")) > 0.05:
         yield f"{moves} do not balance"
 
 
 def traded(units, wanted):
     """Between the units whose factors differ most. Gives their moves, or none if their room is too small."""
+    units = [each | {"up": 0} if each["value"] < 0 else each for each in units]  # That would shed load.
     units = sorted(units, key=lambda each: each["factor"] * wanted)
     falling, rising = ([[each, each[side]] for each in units if each[side]] for side in ("down", "up"))
     moves, left = Counter(), abs(wanted)

@@ -67,17 +67,29 @@ const ties = new Table(byId("relief-ties"), {
   none: "No live tie.",
 });
 
-const setbacks = { no_solution: "had no solution", lost_load: "lost more load", other_stage: "made it worse in the outage's other stage" };
+const setbacks = {
+  no_solution: "A larger plan had no solution. ",
+  lost_load: "A larger plan lost more load. ",
+  other_stage: "A larger plan made it worse in the outage's other stage. ",
+  search_ended: "The search ended there, and another plan may do more. ",
+};
+
+function endOf(plan) {
+  const unused = new Set((plan.unused ?? []).map((field) => kindOf({ field }).title));
+  return (setbacks[plan.setback] ?? "") + (unused.size ? `These would help, and the plan does not move them: ${[...unused].join(", ")}. ` : "");
+}
 
 function verdictOn(relief) {
   const after = amount(relief.after, unit);
   if (!relief.plan.moves.length) {
-    return relief.cured ? "It needs no plan." : "NOT CURED: no plan helps that keeps this center's balance. Share it to ask a neighbour.";
+    return relief.cured ? "It needs no plan."
+      : setbacks[relief.plan.setback] ? "NOT CURED: no plan was found. Share it to ask a neighbour."
+      : "NOT CURED: no plan helps that keeps this center's balance. Share it to ask a neighbour.";
   }
   return relief.cured
     ? `CURED: an AC solve with this plan gives ${after}, and no new violation here in the base case or after that outage. `
       + "Other outages and other centers are not assessed."
-    : `NOT CURED: an AC solve with this plan, the most that this center can do, gives ${after}`
+    : `NOT CURED: an AC solve with this plan gives ${after}`
       + `${relief.new_violations.length ? ", and new violations" : ""}. Share it to ask a neighbour.`;
 }
 
@@ -102,7 +114,7 @@ export function showRelief(relief, outageName) {
     ? `${relief.asker} seeks to relieve an element of its own ${state}. Raising a control here with a negative factor lowers its value.`
     : `Relief of ${elementName(relief)} ${state}: ${amount(relief.value, unit)}, limit ${amount(relief.limit, unit)}.`,
   ...(relief.plan ? [html("strong", { class: relief.cured ? "" : "alarm-text" }, verdictOn(relief))] : []),
-  ...(relief.plan?.setback ? [html("span", {}, `A larger plan ${setbacks[relief.plan.setback]}. `)] : []),
+  ...(relief.plan?.setback ? [html("span", {}, endOf(relief.plan))] : []),
   ...(relief.plan?.moves.length ? [html("span", { class: "quiet" }, `The plan moves ${fixed(relief.plan.mw, 1)} MW up and as much down. `
     + "The factors, and all lists after them, are without it.")] : []));
   for (const [table, section, rows] of [[plan, "relief-plan", relief.plan?.moves], [caused, "relief-violations", limits]]) {

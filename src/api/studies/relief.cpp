@@ -108,6 +108,8 @@ class ReliefWriter {
       });
       json_.field("mw", raised_mw).field("trials", relief_.plan().trials());
       json_.field("setback", setbacks.at(relief_.plan().setback()));
+      json_.key("unused").array(relief_.plan().unused(),
+                                [&](std::uint32_t field) { json_.value(grid::info(static_cast<Field>(field)).name); });
     });
     json_.field("after", relief_.plan().after()).field("cured", relief_.plan().is_cured());
     write_violations("new_violations", plan->new_violations);

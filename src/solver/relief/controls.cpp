@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <map>
 #include <numbers>
+#include <set>
 
+#include "grid/model/curves.hpp"
 #include "grid/model/fields.hpp"
 #include "grid/model/moves.hpp"
 #include "grid/model/topology.hpp"
+#include "solver/controls/grouping.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -19,11 +22,50 @@ void set_room(Control& control, double low, double high) {
   control.up = std::max(high - control.value, 0.0);
 }
 
+/// QMIN and QMAX, in MVAr.
+using ReactiveRange = std::array<double, 2>;
+
+/// How the limits of a unit with a curve move, from one schedule to another.
+ReactiveRange range_moved(const Control& control, double from_mw, double to_mw) {
+  std::array<grid::Generator, 2> units{{{.pg_mw = from_mw}, {.pg_mw = to_mw}}};
+  for (grid::Generator& unit : units) {
+    grid::read_curves(control.curve, {&unit, 1});
+  }
+  const auto moved = [](double from, double to) { return std::isfinite(to - from) ? to - from : 0; };
+  return {moved(units[0].qmin_mvar, units[1].qmin_mvar), moved(units[0].qmax_mvar, units[1].qmax_mvar)};
+}
+
+/// `by_mvar` is by unit. A range is also its unit's key in a group, so those are formed anew.
+void move_ranges(Network& network, const std::map<int, ReactiveRange>& by_mvar) {
+  for (const auto& [index, by] : by_mvar) {
+    if (Unit& unit = network.units[index]; unit.may_regulate) {
+      Plant& plant = network.buses[unit.controller.value_or(unit.bus)].plant;
+      unit.q_min += by[0] / network.base_mva;
+      unit.q_max += by[1] / network.base_mva;
+      plant.q_min += by[0] / network.base_mva;
+      plant.q_max += by[1] / network.base_mva;
+    }
+  }
+  if (network.zones && !by_mvar.empty()) {
+    ControlZones zones = *network.zones;
+    for (ControlZone& zone : zones.all) {
+      for (ControlZone::Regulation& each : zone.units) {
+        if (const auto moved = by_mvar.find(each.unit); moved != by_mvar.end()) {
+          each.range_mvar += moved->second[1] - moved->second[0];
+        }
+      }
+    }
+    network.zones = std::make_shared<const ControlZones>(std::move(zones));
+    form_groups(network);
+  }
+}
+
 class Listing {
  public:
   explicit Listing(const SolvedArea& area)
       : merged_(area.grid()),
         moves_(area.moves()),
+        readings_(area.readings()),
         stated_(grid::with_readings(area.solver().model().grid, area.readings())) {
     if (stated_.equipment) {
       placement_ = grid::placement_of(stated_, area.solver().physics().rules);
@@ -42,10 +84,30 @@ class Listing {
   }
 
  private:
+  /// By unit. Each is as the curve of a grid's first unit.
+  [[nodiscard]] std::map<std::int32_t, std::vector<grid::CurvePoint>> curves() const {
+    std::map<std::int32_t, std::vector<grid::CurvePoint>> by_unit;
+    for (grid::CurvePoint point : stated_.equipment ? stated_.equipment->curves : std::vector<grid::CurvePoint>()) {
+      const std::int32_t row = std::exchange(point.generator, 0);
+      by_unit[row].push_back(point);
+    }
+    for (const auto& [field, row, value] : readings_.readings) {
+      if ((field == Field::gen_qmin || field == Field::gen_qmax) && by_unit.contains(row)) {
+        for (grid::CurvePoint& point : by_unit[row]) {
+          (field == Field::gen_qmin ? point.qmin_mvar : point.qmax_mvar) = value;
+        }
+      }
+    }
+    return by_unit;
+  }
+
   void add_units() {
+    auto by_unit = curves();
     for (std::int32_t row = 0; row < std::ssize(stated_.generators); ++row) {
       if (const grid::Generator& unit = stated_.generators[row]; unit.in_service) {
-        set_room(add(Field::gen_pg, row, unit.pg_mw, row), unit.pmin_mw, unit.pmax_mw);
+        Control& schedule = add(Field::gen_pg, row, unit.pg_mw, row);
+        set_room(schedule, unit.pmin_mw, unit.pmax_mw);
+        schedule.curve = std::move(by_unit[row]);
         const grid::Bus& bus = merged_.buses[merged_.generators[row].regulated_bus()];
         if (unit.vg_pu > 0) {
           set_room(add(Field::gen_vg, row, unit.vg_pu, row), bus.vmin_pu > 0 ? bus.vmin_pu : -Control::no_range,
@@ -130,14 +192,13 @@ class Listing {
     return by_branch;
   }
 
-  // A MATPOWER case keeps no mark of a transformer at its nominal ratio, but a line has charging.
+  // A MATPOWER case keeps no mark of a transformer at its nominal ratio. Many lines have no charging either.
   [[nodiscard]] bool looks_like_transformer(std::int32_t row) const {
     const grid::Circuit& circuit = circuit_at(stated_, row);
     const auto tie = row - std::ssize(stated_.branches);
     const double far_kv = tie < 0 ? stated_.buses[stated_.branches[row].to].base_kv : stated_.ties[tie].base_kv;
     return circuit.tap != 1 || circuit.shift_deg != 0 ||
-           stated_.buses[grid::bus_at_end(stated_, row, false)].base_kv != far_kv ||
-           (!stated_.equipment && circuit.b_pu <= 0);
+           stated_.buses[grid::bus_at_end(stated_, row, false)].base_kv != far_kv;
   }
 
   void add_transformers() {
@@ -179,6 +240,7 @@ class Listing {
   const grid::Grid& merged_;
   Moves moves_;
   std::vector<grid::TableRow> worked_ = worked_by(merged_, moves_);
+  const grid::Snapshot& readings_;
   grid::Grid stated_;
   grid::Placement placement_;
   std::vector<Control> controls_;
@@ -211,7 +273,8 @@ class Effects {
     }
   }
 
-  void make(const ControlMove& move, Network& network) const {
+  /// A unit's reactive limits are left to `move_ranges`.
+  void make(const ControlMove& move, Network& network, std::map<int, ReactiveRange>& ranges) const {
     const Control& control = *move.control;
     const double by = move.to - move.from;
     if (grid::info(control.field).table != grid::Table::gen) {
@@ -222,12 +285,109 @@ class Effects {
       }
     } else if (const std::optional<int> index = running_unit_of(control); index && control.field == Field::gen_pg) {
       reschedule(*index, control.value + move.to, by, network);
+      if (!control.curve.empty()) {
+        ranges[*index] = range_moved(control, control.value + move.from, control.value + move.to);
+      }
     } else if (index && plant_led_by_.contains(*index)) {
-      network.buses[plant_led_by_.at(*index)].plant.set_point += by;
+      const auto set_point = [&](double moved) {
+        return control.release && moved == 0 ? control.release->stated : control.value + moved;
+      };
+      const double by_pu = set_point(move.to) - set_point(move.from);
+      network.units[*index].set_point += by_pu;
+      network.buses[plant_led_by_.at(*index)].plant.set_point += by_pu;
+    }
+  }
+
+  [[nodiscard]] std::optional<Node> limited_plant_of(const Control& control) const {
+    const std::optional<int> index = control.field == Field::gen_vg ? running_unit_of(control) : std::nullopt;
+    const auto plant = index ? plant_led_by_.find(*index) : plant_led_by_.end();
+    return plant != plant_led_by_.end() && limit_at(plant->second) ? std::optional(plant->second) : std::nullopt;
+  }
+
+  /// Adds what each schedule does by its curve. Groups do not see each other, so one unit of each moves at a time.
+  void add_curves(std::span<const Control> controls, std::span<std::optional<Effect>> effects) const {
+    std::map<Node, std::size_t> counts;
+    std::vector<std::vector<Sloped>> turns;
+    for (std::size_t place = 0; place < controls.size(); ++place) {
+      const Control& control = controls[place];
+      if (std::optional<Effect>& effect = effects[place]; effect && !control.curve.empty()) {
+        const int index = running_unit_of(control).value();
+        const double mw = model_.grid->generators[index].pg_mw;
+        const Sloped sloped{index, range_moved(control, mw - small_move_mw / 2, mw + small_move_mw / 2), &*effect};
+        if (const Unit& unit = network_.units[index]; !unit.may_regulate || sloped.by_mvar == ReactiveRange()) {
+          continue;
+        } else if (unit.controller) {
+          const std::size_t turn = counts[*unit.controller]++;
+          turns.resize(std::max(turns.size(), turn + 1));
+          turns[turn].push_back(sloped);
+        } else if (const std::optional<int> side = limit_at(unit.bus)) {
+          const double by_vm = unit.is_compensator ? std::pow(island_.state().vm[unit.bus], 2) : 1;
+          add_reactive(*effect, unit.bus, by_vm * sloped.by_mvar.at(*side) / network_.base_mva);
+        }
+      }
+    }
+    for (const std::vector<Sloped>& turn : turns) {
+      add_in_groups(turn);
     }
   }
 
  private:
+  static constexpr double small_move_mw = 1e-3;
+
+  /// A unit whose limits a small move of its schedule moves.
+  struct Sloped {
+    int unit = 0;
+    ReactiveRange by_mvar{};
+    Effect* effect = nullptr;
+  };
+
+  /// The place in a ReactiveRange of the limit that the plant stands at.
+  [[nodiscard]] std::optional<int> limit_at(Node plant) const {
+    const Mode mode = island_.state().modes[plant];
+    return mode == Mode::at_q_min || mode == Mode::at_q_max ? std::optional(mode == Mode::at_q_max ? 1 : 0)
+                                                            : std::nullopt;
+  }
+
+  void add_reactive(Effect& effect, Node node, double by_small_move_pu) const {
+    effect.side.push_back(injected(node, {0, by_small_move_pu / small_move_mw}));
+  }
+
+  /// The shares shift also in a group that is at no limit.
+  void add_in_groups(std::span<const Sloped> turn) const {
+    std::map<int, ReactiveRange> ranges;
+    for (const Sloped& each : turn) {
+      ranges[each.unit] = each.by_mvar;
+    }
+    Network moved = network_;
+    move_ranges(moved, ranges);
+    const auto lacking_in = [this](const Network& network) {
+      const auto total_of = [this](const VoltageGroup& group) {
+        return island_.interior().groups()->whole(network_.buses[group.controller].plant.group).total;
+      };
+      std::vector<Complex> powers(network.node_count());
+      GroupOutputs(network, island_.state().vm, total_of).move_to_controllers(powers);
+      for (const VoltageGroup& group : network.groups) {
+        const Plant& plant = network.buses[group.controller].plant;
+        if (const std::optional<int> side = limit_at(group.controller)) {
+          powers[group.controller] -= Complex(0, *side == 1 ? plant.q_max : plant.q_min);
+        }
+      }
+      return powers;
+    };
+    const std::vector<Complex> before = lacking_in(network_);
+    const std::vector<Complex> after = lacking_in(moved);
+    for (const Sloped& each : turn) {
+      const Node controller = network_.units[each.unit].controller.value();
+      std::set<Node> nodes{controller};
+      for (const GroupMember& member : network_.groups[network_.buses[controller].plant.group].members) {
+        nodes.insert(member.bus);
+      }
+      for (const Node node : nodes) {
+        add_reactive(*each.effect, node, (before[node] - after[node]).imag());
+      }
+    }
+  }
+
   /// Its part in the slack goes with its schedule.
   void reschedule(int index, double to_mw, double by_mw, Network& network) const {
     grid::Generator generator = model_.grid->generators[index];
@@ -271,10 +431,17 @@ class Effects {
       return Effect{{injected(network_.units[*index].bus, 1 / network_.base_mva)}};
     }
     const auto plant = plant_led_by_.find(*index);
-    if (plant == plant_led_by_.end() || !is_held(island_.state(), plant->second)) {
+    if (plant == plant_led_by_.end()) {
       return std::nullopt;
     }
-    return Effect{{std::pair(plant->second, Pair{0, 1})}};
+    if (is_held(island_.state(), plant->second)) {
+      return Effect{{std::pair(plant->second, Pair{0, 1})}};
+    }
+    constexpr double rounding_pu = 1e-9;
+    if (control.release && std::abs(network_.units[*index].set_point - control.release->stated) < rounding_pu) {
+      return Effect{{std::pair(plant->second, Pair{0, control.release->q_by_vm})}};
+    }
+    return std::nullopt;
   }
 
   [[nodiscard]] std::optional<Effect> at_bus(const Control& control) const {
@@ -336,15 +503,25 @@ std::vector<std::optional<Effect>> effects_in(const LinearIsland& island, std::s
   const Effects effects(island);
   std::vector<std::optional<Effect>> all(controls.size());
   std::ranges::transform(controls, all.begin(), [&](const Control& control) { return effects.of(control); });
+  effects.add_curves(controls, all);
+  return all;
+}
+
+std::vector<std::optional<Node>> limited_plants_of(const LinearIsland& island, std::span<const Control> controls) {
+  const Effects effects(island);
+  std::vector<std::optional<Node>> all(controls.size());
+  std::ranges::transform(controls, all.begin(), [&](const Control& each) { return effects.limited_plant_of(each); });
   return all;
 }
 
 Network network_after(const LinearIsland& island, std::span<const ControlMove> moves) {
   const Effects effects(island);
   Network network = island.network();
+  std::map<int, ReactiveRange> ranges;
   for (const ControlMove& move : moves) {
-    effects.make(move, network);
+    effects.make(move, network, ranges);
   }
+  move_ranges(network, ranges);
   return network;
 }
 

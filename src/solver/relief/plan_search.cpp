@@ -63,8 +63,9 @@ PlanSearch::PlanSearch(const SolvedArea& area, const center::ReliefOrder& order,
   std::ranges::transform(states, std::back_inserter(before_), standings_of);
   if (first_excess_ > 0) {
     join(states);
-    levers_ = levers_for(relieved_, states.front().island, states[std::min(base_case, states.size() - 1)].island,
-                         controls_of(area));
+    controls_ = controls_of(area);
+    levers_ =
+        levers_for(relieved_, states.front().island, states[std::min(base_case, states.size() - 1)].island, controls_);
   }
   course_.best = course_.last = judged(states, std::vector<double>(levers_.size()));
 }
@@ -401,17 +402,39 @@ grid::Snapshot PlanSearch::readings_of(std::span<const double> moves) const {
   return snapshot;
 }
 
-center::ReliefPlan PlanSearch::plan() const {
-  center::ReliefPlan plan = course_.best.plan;
-  plan.set_trials(course_.tried.size());
-  plan.set_setback(plan.is_cured() ? center::ReliefPlan::NONE : harm_);
-  for (std::size_t place = 0; place < obstacles_.size() && !plan.is_cured(); ++place) {
-    for (const auto& [name, standing] : course_.best.standings->at(place)) {
-      if (std::ranges::count(obstacles_[place], name) > 0 && standing.excess <= 0 &&
-          standing.excess > -margins_of(name).worse) {
+// Only a program that is posed at the plan, with no budget, can show that the levers do no more.
+void PlanSearch::explain(center::ReliefPlan& plan) const {
+  const Trial& best = course_.best;
+  join(*course_.states);
+  const State& last = course_.states->front();
+  for (const Field field : unused_fields(*last.relieved.front(), last.island, controls_, levers_)) {
+    plan.add_unused(raw(field));
+  }
+  const std::optional<ProposedMoves> further =
+      best.moves == course_.last.moves && best.new_excess == 0
+          ? propose(levers_, conditions(course_, 1), best.moves, std::numeric_limits<double>::infinity())
+          : std::nullopt;
+  const bool is_spent =
+      levers_.empty() || (further && further->excess > std::max(best.excess - margins_of(relieved_.name).aim, 0.0));
+  plan.set_setback(harm_ != center::ReliefPlan::NONE ? harm_
+                   : !is_spent                       ? center::ReliefPlan::SEARCH_ENDED
+                   : plan.unused().empty()           ? center::ReliefPlan::NONE
+                                                     : center::ReliefPlan::OTHER_CONTROLS);
+  const Obstacles& obstacles = further ? further->obstacles : obstacles_;
+  for (std::size_t place = 0; place < obstacles.size(); ++place) {
+    for (const auto& [name, standing] : best.standings->at(place)) {
+      if (std::ranges::count(obstacles[place], name) > 0 && standing.excess <= 0) {
         add(name, standing.measure, *lists_of(plan, place, before_.size()).mutable_obstacles());
       }
     }
+  }
+}
+
+center::ReliefPlan PlanSearch::plan() const {
+  center::ReliefPlan plan = course_.best.plan;
+  plan.set_trials(course_.tried.size());
+  if (!plan.is_cured()) {
+    explain(plan);
   }
   drop_repeats(plan);
   return plan;

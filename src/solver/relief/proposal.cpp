@@ -4,7 +4,9 @@
 #include <deque>
 #include <map>
 #include <ranges>
+#include <set>
 
+#include "grid/model/fields.hpp"
 #include "solver/relief/linear_program.hpp"
 
 namespace tieline::solver {
@@ -22,13 +24,16 @@ bool can_be_dispatched(const Control& control, const LinearIsland& island) {
 }
 
 /// A shunt with no stated range can only be switched out, in whole or in part. A setpoint with none stays plausible.
+/// What a unit draws is load, as when it is lost, and no plan lessens that.
 Lever lever_of(const Control& control, double base_mva) {
   constexpr double widest_setpoint_move_pu = 0.1;
   Lever lever{.control = control, .per_pu = base_mva, .least = -control.down, .most = control.up};
   if (control.field == Field::gen_vg) {
     lever = {control, 1, std::max(lever.least, -widest_setpoint_move_pu), std::min(lever.most, widest_setpoint_move_pu),
              relief::setpoint_cost};
-  } else if (control.field != Field::gen_pg) {
+  } else if (control.field == Field::gen_pg) {
+    lever.most = control.value < 0 ? 0 : lever.most;
+  } else {
     lever.cost = relief::shunt_cost;
     if (control.steps.empty()) {
       std::tie(lever.least, lever.most) = std::minmax({0.0, -control.value});
@@ -59,6 +64,60 @@ void add_unit(Lever lever, const LinearIsland& island, double slope, std::vector
     ahead = live;
   }
   levers.push_back(std::move(lever));
+}
+
+bool is_shunt(Field field) {
+  return field == Field::bus_bs || field == Field::shunt_b;
+}
+
+std::vector<Pair> multipliers_of(const Limit& relieved, const LinearIsland& island) {
+  return island.multipliers(relieved.weights(relieved.direction(relieved.z), island.network().node_count()));
+}
+
+/// The setpoint of a plant at a reactive limit.
+struct LimitedSetpoint {
+  Control control;   ///< It has a `release` if leaving the limit helps. Otherwise only other moves can make it of use.
+  double slope = 0;  ///< Of the relieved measure, once the plant holds its voltage.
+};
+
+/// Those that the relieved limit feels most, since each takes a solve.
+std::vector<LimitedSetpoint> limited_setpoints(const LinearIsland& island, std::span<const Control> controls,
+                                               std::span<const Pair> multipliers) {
+  constexpr std::size_t most_plants = 12;
+  const Network& network = island.network();
+  std::vector<std::pair<Node, const Control*>> plants;
+  for (auto control = controls.begin(); const std::optional<Node> plant : limited_plants_of(island, controls)) {
+    if (plant) {
+      plants.emplace_back(*plant, &*control);
+    }
+    ++control;
+  }
+  std::ranges::stable_sort(plants, std::greater{},
+                           [&](const auto& each) { return std::abs(multipliers[each.first].q); });
+  std::vector<LimitedSetpoint> found;
+  for (const auto& [plant, stated] : plants | std::views::take(most_plants)) {
+    std::vector<Pair> side(network.node_count());
+    side[plant].q = 1;
+    const std::vector<Pair> step = island.step(std::move(side));
+    const int group = network.buses[plant].plant.group;
+    const auto& groups = island.interior().groups();
+    double vm_by_q = group < 0 ? step[plant].q : 0;
+    if (group >= 0) {
+      groups->measured_terms(group, [&](GroupTerm term) { vm_by_q += term.value * step[term.column].q; });
+    }
+    if (!(vm_by_q > 0)) {
+      continue;
+    }
+    LimitedSetpoint& each = found.emplace_back(*stated, multipliers[plant].q / vm_by_q);
+    if (const bool rises = island.state().modes[plant] == Mode::at_q_min; rises == (each.slope < 0)) {
+      Control& control = each.control;
+      control.release = {stated->value, 1 / vm_by_q};
+      control.value = group < 0 ? island.state().vm[plant] : groups->measured_vm(group);
+      control.up = rises ? std::max(stated->value + stated->up - control.value, 0.0) : 0;
+      control.down = rises ? 0 : std::max(control.value - stated->value + stated->down, 0.0);
+    }
+  }
+  return found;
 }
 
 /// Each lever has a column for up, and one for down.
@@ -314,8 +373,7 @@ class Program {
 std::vector<Lever> levers_for(const Limit& relieved, const LinearIsland& island, const LinearIsland& base_case,
                               std::span<const Control> controls) {
   const double base_mva = island.network().base_mva;
-  const std::vector<Pair> multipliers =
-      island.multipliers(relieved.weights(relieved.direction(relieved.z), island.network().node_count()));
+  const std::vector<Pair> multipliers = multipliers_of(relieved, island);
   const std::vector<std::optional<Effect>> effects = effects_in(island, controls);
   const std::vector<std::optional<Effect>> before = effects_in(base_case, controls);
   std::vector<Lever> levers;
@@ -323,7 +381,7 @@ std::vector<Lever> levers_for(const Limit& relieved, const LinearIsland& island,
   std::map<Field, double> largest;
   for (std::size_t place = 0; place < controls.size(); ++place) {
     const Field field = controls[place].field;
-    const bool is_reactive = field == Field::gen_vg || field == Field::bus_bs || field == Field::shunt_b;
+    const bool is_reactive = field == Field::gen_vg || is_shunt(field);
     const double slope = effects[place] ? effects[place]->product(multipliers) : 0;
     if (field == Field::gen_pg && before[place] && can_be_dispatched(controls[place], island)) {
       add_unit(lever_of(controls[place], base_mva), island, slope, levers);
@@ -332,6 +390,10 @@ std::vector<Lever> levers_for(const Limit& relieved, const LinearIsland& island,
       largest[field] = std::max(largest[field], reactive.emplace_back(lever, std::abs(slope) * lever.per_pu).second);
     }
   }
+  for (const auto& [control, slope] :
+       relieved.is_flow() ? std::vector<LimitedSetpoint>() : limited_setpoints(island, controls, multipliers)) {
+    reactive.emplace_back(lever_of(control, base_mva), std::abs(slope));
+  }
   for (auto& [lever, felt] : reactive) {
     if (felt >= std::max(relief::least_lever_factor, relief::least_lever_share * largest[lever.control.field])) {
       levers.push_back(std::move(lever));
@@ -339,6 +401,45 @@ std::vector<Lever> levers_for(const Limit& relieved, const LinearIsland& island,
   }
   std::erase_if(levers, [](const Lever& lever) { return !(lever.least < lever.most); });
   return levers;
+}
+
+// A setpoint that could release its plant is unused though it is a lever, since the program no longer sees it.
+std::vector<Field> unused_fields(const Limit& relieved, const LinearIsland& island, std::span<const Control> controls,
+                                 std::span<const Lever> levers) {
+  constexpr double widest_tap_move = 0.1;
+  constexpr double widest_shift_deg = 10;
+  const double least_gain = std::min(margins_of(relieved.name).aim, relieved.excess()) * relieved.size();
+  std::set<Field> fields;
+  const auto weigh = [&](const Control& control, double slope) {
+    const Lever lever = lever_of(control, 1);
+    const double room = grid::info(control.field).table == grid::Table::branch
+                            ? std::min(slope < 0 ? control.up : control.down,
+                                       control.field == Field::branch_tap ? widest_tap_move : widest_shift_deg)
+                            : (slope < 0 ? lever.most : -lever.least);
+    if (std::abs(slope) * room > least_gain) {
+      fields.insert(control.field);
+    }
+  };
+  std::set<std::pair<Field, std::int32_t>> moved;
+  for (const Lever& lever : levers) {
+    moved.emplace(lever.control.field, lever.control.index);
+  }
+  const std::vector<Pair> multipliers = multipliers_of(relieved, island);
+  for (auto control = controls.begin(); const std::optional<Effect>& effect : effects_in(island, controls)) {
+    const Field field = control->field;
+    if (effect && !moved.contains({field, control->index}) &&
+        (field == Field::gen_vg || is_shunt(field) || grid::info(field).table == grid::Table::branch)) {
+      weigh(*control, effect->product(multipliers) +
+                          (std::conj(relieved.direction(relieved.z)) * effect->directly(relieved)).real());
+    }
+    ++control;
+  }
+  for (const auto& [control, slope] : limited_setpoints(island, controls, multipliers)) {
+    if (control.release) {
+      weigh(control, slope);
+    }
+  }
+  return {fields.begin(), fields.end()};
 }
 
 std::optional<ProposedMoves> propose(std::span<const Lever> levers, std::span<const PlanTerms> states,
