@@ -143,6 +143,10 @@ std::shared_ptr<const peer::Manifest> Batches::finished(std::uint32_t batch) con
 
 void Batches::conduct(std::uint32_t batch, std::shared_ptr<solver::SolveDriver> driver, bool is_hard_task) {
   const auto conducted = std::make_shared<Conducted>(batch, is_hard_task, driver->is_fast_path());
+  std::function<void(Task)> take_turn;
+  if (is_hard_task) {
+    take_turn = std::bind_front(&DriverWindows::take_turn, &windows_, batch);
+  }
   run(solve_.host, *batches_[batch].scope, solve_.details,
       {.stamp = solve_.stamp(),
        .driver = std::move(driver),
@@ -150,6 +154,7 @@ void Batches::conduct(std::uint32_t batch, std::shared_ptr<solver::SolveDriver> 
        .urgency = conducted->is_fast_path ? Urgency::batch : Urgency::long_chain,
        .head_start = batch == 0 ? first_batch_head_start : 0,
        .credit = is_hard_task ? &credit_ : nullptr,
+       .take_turn = std::move(take_turn),
        .stepped = [this, conducted](solver::Step& step, const Answerers&) { stepped(*conducted, step); },
        .lost = solve_.lost});
 }

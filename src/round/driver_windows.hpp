@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <set>
 
 #include "round/solve_host.hpp"
@@ -48,6 +49,8 @@ class DriverWindows {
   void add(std::uint32_t batch);
   /// Takes the step's hard tasks. True if only such tasks are left of the batch from now on.
   bool stepped(std::uint32_t batch, bool is_hard_task, solver::Step& step);
+  /// A hard task of that batch has its answers. While memory is short, only one takes its `next_step`.
+  void take_turn(std::uint32_t batch, Task next_step);
   /// Its drivers have been stopped.
   void drop(std::uint32_t batch);
   /// Nothing runs, and so nothing waits.
@@ -59,6 +62,13 @@ class DriverWindows {
     std::shared_ptr<solver::SolveDriver> driver;
   };
 
+  struct Held {
+    std::uint32_t batch = 0;
+    Task next_step;
+  };
+
+  [[nodiscard]] bool is_memory_short();
+  void release_held();
   [[nodiscard]] bool holds_back_hard_tasks() const;
   [[nodiscard]] int most_hard_tasks() const;
   [[nodiscard]] bool has_room_for_more(int batches, int hard_tasks) const;
@@ -73,6 +83,10 @@ class DriverWindows {
   std::deque<HardTask> waiting_;
   std::set<std::uint32_t> on_fast_path_;
   std::multiset<std::uint32_t> hard_tasks_;  ///< The batch of each that runs.
+  std::deque<Held> held_;                    ///< Those of them that wait for memory.
+  Instant memory_read_at_ = Instant::min();
+  std::optional<double> first_spare_bytes_;
+  bool was_memory_short_ = false;
 };
 
 }  // namespace tieline::round

@@ -238,7 +238,8 @@ class Driver : public std::enable_shared_from_this<Driver> {
   void add(Given given) {
     given_.push_back(std::move(given));
     if (given_.size() == asked_) {
-      advance();
+      exchange_.take_turn ? exchange_.take_turn(scope_.guard([self = shared_from_this()] { self->advance(); }))
+                          : advance();
     }
   }
 

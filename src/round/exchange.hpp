@@ -24,6 +24,8 @@ struct Exchange {
   bool spare = false;
   /// If set, questions with long answers wait for it. It must last as long as the scope.
   AnswerCredit* credit = nullptr;
+  /// If set, it is handed each step after the first, and may put that off.
+  std::function<void(Task)> take_turn;
   /// Who answered last. A Newton question goes there again, since that replica has the factors.
   Answerers answerers;
   /// Sees every step, less the content of its questions. The last one has none.

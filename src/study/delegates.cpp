@@ -51,7 +51,10 @@ void Delegates::advance(Driven driven, Responses responses) {
       *(driven.is_base_case ? request.mutable_question() : request.mutable_outage_question()) = std::move(question);
     }
     if (!requests.empty()) {
-      gather(std::move(requests), [this, driven](Responses answers) { advance(driven, std::move(answers)); });
+      gather(std::move(requests), [this, driven](Responses answers) {
+        const Task next_step = scope_.guard([this, driven, answers = std::move(answers)] { advance(driven, answers); });
+        driven.take_turn ? driven.take_turn(next_step) : next_step();
+      });
     }
     driven.stepped(advanced.first, id, std::move(advanced.second));
   };

@@ -26,9 +26,11 @@ class Delegates {
   void appoint(CenterId area, ReplicaId replica) { replicas_[area] = replica; }
 
   void gather(solver::PerCenter<peer::StudyRequest> requests, std::function<void(Responses)> done);
-  /// Takes a driver's questions to the areas and their answers back, until it has no more.
-  void drive(std::shared_ptr<solver::SolveDriver> driver, bool is_base_case, Stepped stepped) {
-    advance({std::move(driver), is_base_case, std::move(stepped)}, {});
+  /// Takes a driver's questions to the areas and their answers back, until it has no more. `take_turn` is as in an
+  /// Exchange.
+  void drive(std::shared_ptr<solver::SolveDriver> driver, bool is_base_case, Stepped stepped,
+             std::function<void(Task)> take_turn = {}) {
+    advance({std::move(driver), is_base_case, std::move(stepped), std::move(take_turn)}, {});
   }
 
  private:
@@ -36,6 +38,7 @@ class Delegates {
     std::shared_ptr<solver::SolveDriver> driver;
     bool is_base_case = false;
     Stepped stepped;
+    std::function<void(Task)> take_turn;
   };
 
   void advance(Driven driven, Responses responses);

@@ -523,7 +523,10 @@ void Participant::drive(std::uint32_t batch, std::shared_ptr<solver::SolveDriver
       confirm();
     }
   };
-  delegates_.drive(std::move(driver), false, stepped);
+  const auto take_turn = [=, this](Task next_step) {
+    is_hard_task ? windows_->take_turn(batch, std::move(next_step)) : next_step();
+  };
+  delegates_.drive(std::move(driver), false, stepped, take_turn);
 }
 
 void Participant::confirm() {

@@ -74,6 +74,32 @@ TEST(BackPressure, WithNoMemoryToSpareHardOutagesTakeTurns) {
   EXPECT_EQ(most_open_in(federation, 700), 1);
 }
 
+// Tasks that started together may each grow to many times what was expected of them.
+TEST(BackPressure, WhenMemoryRunsShortThoseUnderWayTakeTurns) {
+  Federation federation(1, {.replicas = 1, .deadline = 60s});
+  spread_out(federation);
+  list_hard_outages(federation);
+  std::set<std::uint64_t> open;
+  std::optional<Duration> short_since;
+  std::size_t most_open_later = 0;
+  federation.replica({owner, 0})->rounds().host().spare_bytes = [&](double) { return short_since ? 0 : 1e12; };
+  federation.peers().drop_if([&](ReplicaId from, ReplicaId to, const wire::PeerEnvelope& envelope) {
+    const peer::RoundMessage& sent = envelope.round();
+    const Duration now = federation.world().elapsed();
+    if (from.center == owner && to.center == CenterId{2} && about_hard_outage(sent.request())) {
+      open.insert(sent.request().nonce());
+      short_since = open.size() >= hard_task_window ? short_since.value_or(now) : short_since;
+      most_open_later = std::max(most_open_later, short_since && now > *short_since + 100ms ? open.size() : 0);
+    }
+    open.erase(sent.response().nonce());
+    return false;
+  });
+  federation.submit_everywhere(1);
+  EXPECT_TRUE(federation.outcome(1).has_published());
+  EXPECT_EQ(most_open_later, 1);
+  EXPECT_GT(federation.counted("hard_outage_held"), 0);
+}
+
 // Otherwise batches would still be waiting when the hard outages are cut short, and the snapshot would be late.
 TEST(BackPressure, NoBatchWaitsForTheHardOutagesOfAnother) {
   for (const std::uint32_t replicas : {1U, 3U}) {
