@@ -173,6 +173,7 @@
 - [The Python client blamed the healthy centers](clients/python-wait-blames-the-healthy-centers.md)
 - [A rating of 0 cleared an overload](clients/rating-of-zero-clears-an-overload.md)
 - [The refusals of a cut-off center raised no alert](clients/refusals-of-a-cut-off-center-raise-no-alert.md)
+- [Readers of a long list of violations exhausted the memory](clients/readers-of-violations-exhaust-memory.md)
 - [Renaming a line cleared its overload](clients/renaming-a-line-clears-its-overload.md)
 - [A repeated try started a second study](clients/repeated-try-starts-a-second-study.md)
 - [A replica that restarted itself left a client waiting for ever](clients/restart-strands-a-connection.md)
@@ -653,6 +654,7 @@
 - [Rough states break the curve](hard-outages/rough-states-break-the-curve.md)
 - [Rounding feigned a collapse on a steep curve](hard-outages/rounding-feigns-a-collapse-on-a-steep-curve.md)
 - [Two wrong verdicts on curves that are all but vertical](hard-outages/rounding-on-a-vertical-curve.md)
+- [The same readings left other outages undetermined](hard-outages/same-readings-leave-other-outages-undetermined.md)
 - [Short links crept past a turn](hard-outages/short-links-creep-past-a-turn.md)
 - [Wide groups lose collapses, and double the memory](hard-outages/side-searches-spend-the-snapshots-budget.md)
 - [A solvable outage was left undetermined among others](hard-outages/solvable-outage-left-undetermined.md)
@@ -776,6 +778,7 @@
 - [The hand-over failed before Linux 5.11](runtime/hand-over-fails-on-an-older-kernel.md)
 - [An ignored SIGCHLD hid a failed trial](runtime/ignored-sigchld-hides-a-failed-trial.md)
 - [A new release's setting stopped an upgraded replica](runtime/new-setting-stops-an-upgraded-replica.md)
+- [One outage took gigabytes among many centers](runtime/one-outage-takes-gigabytes-among-many-centers.md)
 - [One slow clock refused a snapshot](runtime/one-slow-clock-refuses-a-snapshot.md)
 - [SIGHUP ended a replica without a word](runtime/sighup-ends-a-replica-without-a-word.md)
 - [A SIGTERM was lost at an amendment](runtime/sigterm-lost-at-an-amendment.md)
@@ -906,6 +909,7 @@
 - [A starved replica kept its work](snapshots/slow-replica-keeps-its-work.md)
 - [A stand-in finds no base case](snapshots/stand-in-finds-no-base-case.md)
 - [Starved replicas refuse snapshots and blame running centers](snapshots/starved-replicas-refuse-and-blame.md)
+- [A steady overload published nothing](snapshots/steady-overload-publishes-nothing.md)
 - [A restarted replica listed no studies](snapshots/study-list-differs-between-replicas.md)
 - [Submissions waited behind a snapshot that was too much work](snapshots/submissions-wait-behind-too-much-work.md)
 - [A crowd's survey blamed healthy centers, or was skipped](snapshots/survey-among-100-members-blames-healthy-centers.md)
@@ -926,6 +930,7 @@
 - [Catching up never ended on a slow link](storage/catch-up-never-ends-on-a-slow-link.md)
 - [A 409 became a 410](storage/conflict-becomes-a-tie.md)
 - [A 409 becomes a 410 when its rival is lost](storage/conflict-with-a-lost-rival-becomes-a-tie.md)
+- [With a year's models, consoles stopped a center](storage/consoles-stop-a-center-with-a-years-models.md)
 - [A damaged header took two gigabytes](storage/damaged-blob-header-takes-two-gigabytes.md)
 - [A damaged row stopped a running replica](storage/damaged-row-stops-a-running-replica.md)
 - [A dead replica's excuse never ended](storage/dead-replicas-excuse-never-ends.md)

@@ -159,6 +159,7 @@
 - [Keeping the heap](runtime/keeping-the-heap.md): When does a replica give its free pages back?
 - [One worker on one machine](runtime/one-worker-on-one-machine.md): What do three replicas cost above one, and how much of that is needed?
 - [Only an operator's start reads settings](runtime/only-an-operators-start-reads-settings.md): What may a restart that nobody chose put in force?
+- [Reductions that can be made again](runtime/reductions-that-can-be-made-again.md): Why did one outage take gigabytes among 40 centers, and what bounds the searches of a replica now?
 - [Room for hard outages](runtime/room-for-hard-outages.md): Why did 52 meshed centers use up 125 GB, and what bounds a replica now?
 - [The tail of a list](runtime/the-tail-of-a-list.md): Where are the 90 CPU-s that the cluster seemed to add, and what fills the cores that idle at the end of the outages?
 - [What a message waits for](runtime/what-a-message-waits-for.md): Why does a message cost 200 µs, of which its handler is 30, and why do running replicas fall silent?
