@@ -241,6 +241,7 @@
 - [Old disks in the history checker](testing/old-disks-in-the-history-checker.md): Why did 131 random faults miss a fork, and what catches it now?
 - [Deleting the branches for earlier protocols](testing/one-protocol-in-the-source.md): What went when the source came to speak one protocol, and how are the tests of old data kept?
 - [One simulator for the whole system](testing/one-simulator-for-the-whole-system.md): What did all faults at once find, and what do they miss?
+- [Open bugs without a test](testing/open-bugs-without-a-test.md)
 - [Other inputs for the cures of pockets, lists and RAW files](testing/other-inputs-for-the-cures-of-files.md): Do those cures hold for inputs that their authors did not try, and do they cost any right answer?
 - [Planted bugs](testing/planted-bugs.md): Do the checks notice a bug?
 - [The promise check of 0.7.0](testing/promise-check-of-0.7.0.md): Does a record of what clients sent and got, while replicas failed under load, bear out each promise?

@@ -4,6 +4,7 @@ from contextlib import closing, suppress
 
 from deployment import Deployment
 from namespaces import in_namespaces
+from open_bugs import within
 from wide_area import WideArea
 
 from harness.replica import wait_until
@@ -54,3 +55,17 @@ def test_a_center_shows_a_refusal_that_came_while_it_was_away(program, study, tm
         wait_until(lambda: present[0].get("/v1/status")["recent"], "the ledger has the refusal")
         federation.restart(away)
         assert [replica.outcome(1)["state"] for replica in away] == ["incomplete"] * 3
+
+
+def test_a_lone_centers_refusal_is_counted_at_once_and_only_once(program, study, tmp_path):
+    with Deployment(program, study, tmp_path, "--replicas", 1, "--deadline", 2).running() as federation:
+        alone, *others = federation.replicas
+        first = federation.publish_first()
+        counted, position = alone.metric("snapshots_incomplete_total"), alone.position()
+        federation.kill(*others)
+        assert federation.decide(first + 1, [alone])["provisional"]
+        assert within(10, lambda: alone.metric("snapshots_incomplete_total") == counted + 1)
+        federation.restart(others)
+        wait_until(lambda: not alone.outcome(first + 1)["provisional"], "the refusal is recorded")
+        assert alone.position() > position
+        assert alone.metric("snapshots_incomplete_total") == counted + 1

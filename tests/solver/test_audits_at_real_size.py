@@ -20,6 +20,7 @@ def audit(program, *options, least_solved):
     promised("FAULT" not in result.stdout, result.stdout)
     assert result.returncode == 0, result.stdout + result.stderr
     assert int(re.search(r"solved by both (\d+)", result.stdout)[1]) >= least_solved
+    return result.stdout
 
 
 @pytest.mark.parametrize("padding", [[], WORKING_PLANTS], ids=["idle", "working"])
@@ -130,3 +131,27 @@ def test_a_padded_curve_between_two_legal_states_is_connected(program):
 def test_many_ties_hide_no_turn_among_tangled_limits(program):
     case = KEPT / "limits-settle-only-by-relaxing/823756.m"
     audit(program, "--kept", case, "--only", "generator-13", "--padded", least_solved=1)
+
+
+@open_bug("padded-cases-leave-solvable-outages-undetermined")
+def test_a_padded_outage_that_only_a_draw_solves_is_solved(program):
+    case = KEPT / "only-the-lottery-finds-it/500336.m"
+    audit(program, "--kept", case, "--only", "generator-10", "--padded", least_solved=2)
+
+
+@open_bug("many-plants-leave-outages-undetermined")
+def test_an_outage_with_many_narrow_turns_among_many_plants_is_solved(program):
+    told = audit(program, "--random", 983030055, 1, "--only", "branch-10", *MANY_PLANTS, least_solved=0)
+    promised("MISSED" not in told, told)
+
+
+@open_bug("way-round-lands-off-the-curve")
+def test_an_outage_with_a_flat_turn_among_many_plants_is_solved(program):
+    told = audit(program, "--random", 983060029, 1, "--only", "branch-17", *MANY_PLANTS, least_solved=0)
+    promised("MISSED" not in told, told)
+
+
+@open_bug("weak-feeder-state-is-inexact", is_race=True)
+def test_the_state_of_a_feeder_that_sinks_to_half_its_voltage_is_exact(program):
+    """The processor's rounding chooses between two paths, and only one of them ends too early."""
+    audit(program, PUBLIC_CASES / "case2383wp.m", "--grafts", 1010240001, 1, least_solved=20)

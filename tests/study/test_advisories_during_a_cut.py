@@ -3,8 +3,14 @@
 import json
 
 from namespaces import in_namespaces
-from open_bugs import within
+from open_bugs import open_bug, promised, within
+from scene import Scene
+from tiny import Bus, Line, Network, Unit
 from wide_area import WideArea
+
+from harness.case import PV, REFERENCE
+from harness.federation import now
+from harness.replica import wait_until
 
 
 def done_studies(replica, snapshot):
@@ -31,3 +37,29 @@ def test_replicas_that_have_lost_one_center_give_no_result_of_their_own(program,
                 answers = [each.call("GET", f"/v1/studies/{name}/area") for each in center]
                 slacks_mw = {answer.json()["slack_mw"] for answer in answers if answer.status == 200}
                 assert len(slacks_mw) <= 1, f"study {name} has the slacks {slacks_mw}"
+
+
+@open_bug("cut-off-replica-raises-false-alarms")
+@in_namespaces
+def test_a_replica_without_its_outside_link_raises_no_alarm_for_a_late_feed(program, tmp_path):
+    """The late center's unit supplies a new load. Without its readings, that would overload the first line."""
+    buses = [Bus(1, REFERENCE, pd=100), Bus(1, pd=100), Bus(2, PV), Bus(2, pd=100), Bus(3, pd=10), Bus(3, pd=10)]
+    lines = [Line(1, 2, 0.05, rate_c=190), *(Line(*ends, 0.02) for ends in ((2, 3), (3, 4), (3, 4), (1, 5), (5, 6)))]
+    study = Network(buses, [Unit(1, 200, 1000), Unit(3, 120, 1000)], lines, ["branch-3"]).write(tmp_path / "study")
+    with WideArea(program, study, tmp_path, "--deadline", 300, "--cycle", 300).running() as federation:
+        scene, center = Scene(federation), federation.centers["area-1"]
+        scene.publish()
+        federation.part(center[2:], federation.others(*center))
+        wait_until(lambda: center[2].metric("connected_peers") == 2, "it has lost the other centers")
+
+        def alarms():
+            return [row["title"] for row in scene[1].get("/v1/constraints")["constraints"] if row["alarm"]]
+
+        scene.last, measured_at = 2, now()
+        scene.submit(1, ["bus,2,pd,400"], measured_at)
+        scene.submit(3, [], measured_at)
+        within(60, alarms)
+        scene.submit(2, ["gen,2,pg,420"], measured_at)
+        assert scene[1].outcome(2)["state"] == "published"
+        assert not scene.read(1)["violations"]
+        promised(not alarms(), f"no solution has a violation, and the alarms are {alarms()}")

@@ -1,14 +1,17 @@
 """Advisory studies of random networks, against the published solutions of the same readings."""
 
 import re
+import shutil
 import subprocess
 from collections import Counter
 from contextlib import contextmanager
 
 import pytest
-from open_bugs import promised
+from open_bugs import open_bug, promised
 from studying import HEADER, done, violations, with_rows
+from verdicts import PUBLIC_CASES
 
+from harness.case import write_outages
 from harness.federation import split
 
 SEEDS = range(1, 41)
@@ -135,3 +138,35 @@ def test_a_collapse_that_the_asker_has_cured_is_not_kept(program, tmp_path):
         for snapshot, readings in enumerate((files, without_unit), 1):
             assert federation.publish(snapshot, readings, federation.replicas).solution
         assert list(estimates(federation, Counter()))
+
+
+@open_bug("estimate-lists-false-violations")
+def test_an_estimate_lists_no_violation_that_the_solution_lacks(program, tmp_path):
+    with running(program, tmp_path, 7300021, "reference") as federation:
+        files, asker = federation.snapshot_files(1), federation.replicas[0]
+        more = re.sub(r"(?<=,[pq]d,)\S+", lambda load: str(2 * float(load[0])), files[asker.center].decode())
+        for snapshot, readings in enumerate((files | {asker.center: more.encode()}, files), 1):
+            assert federation.publish(snapshot, readings, federation.replicas).solution
+        study = f"/v1/studies/{done(asker, snapshot=1, absent=['area-2'])['study']}"
+        true, found = (violations(asker.get(f"{path}/area")) for path in ("/v1/solutions/1", study))
+        known = verdicts_and_losses(asker, "/v1/solutions/1")
+    false = [each for each in found.keys() - true.keys() if not isinstance(known.get(each[0]), str)]
+    promised(not false, f"{len(false)} of {len(found)} violations are false")
+
+
+@open_bug("estimate-withholds-most-outages")
+def test_an_estimate_withholds_few_outages_after_a_small_rise_of_load(program, tmp_path):
+    shutil.copy(PUBLIC_CASES / "case300.m", tmp_path / "case.m")
+    write_outages({f"line-{row}": [("branch", row)] for row in range(1, 400, 2)}, tmp_path / "contingencies.csv")
+    with split(program, tmp_path, tmp_path / "federation", "--replicas", 1, "--areas", 3).running() as federation:
+        files, asker = federation.snapshot_files(1), federation.replicas[0]
+        more = {
+            center: re.sub(r"(?<=,[pq]d,)\S+", lambda load: str(1.04 * float(load[0])), file.decode()).encode()
+            for center, file in files.items()
+        }
+        for snapshot, readings in enumerate((more, files), 1):
+            assert federation.publish(snapshot, readings, federation.replicas).solution
+        known = verdicts_and_losses(asker, "/v1/solutions/1")
+        told = verdicts_and_losses(asker, f"/v1/studies/{done(asker, snapshot=1, absent=['area-2'])['study']}")
+    withheld = [key for key, verdict in told.items() if verdict == "undetermined" and not isinstance(known[key], str)]
+    promised(len(withheld) < 0.1 * len(told), f"{len(withheld)} of {len(told)} outages are withheld")

@@ -3,6 +3,7 @@
 import re
 
 import pytest
+from open_bugs import open_bug, promised
 from test_long_absence import loop
 
 
@@ -23,3 +24,12 @@ def test_an_ordinary_change_of_load_gives_no_caution(stage):
     scene.publish()
     scene.publish({2: ["bus,3,pd,150"]})
     assert scene.read(1)["cautions"] == []
+
+
+@open_bug("vanished-load-gives-neighbours-no-caution")
+def test_the_caution_stays_while_the_loads_read_zero(stage):
+    scene = stage(loop(), ["Line,branch,1"])
+    scene.publish()
+    for _ in range(2):
+        scene.publish({2: ["bus,3,pd,0", "bus,4,pd,0"]})
+    promised(scene.read(1)["cautions"], "the second wrong solution has no caution")

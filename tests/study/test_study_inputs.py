@@ -5,8 +5,9 @@ from types import SimpleNamespace
 
 import pandas as pd
 import pytest
+from open_bugs import open_bug, promised
 from scene import TOWN, Scene, rows_text, with_table, write_study
-from studying import ranked, tomorrow
+from studying import outcome, ranked, tomorrow
 from tiny import Bus, DcLine, Line, Network
 
 import tieline
@@ -132,3 +133,12 @@ def test_changes_are_judged_on_top_of_the_earlier_ones(stage):
     assert [end["reason"] or end["state"] for end in ends] == ["done", "bad_readings"]
     order = {"snapshot": 1, "changes": rows_text("gen,9,pmin,0"), **beneath}
     assert town[1].call("POST", "/v1/studies", json.dumps(order).encode()).status == 400
+
+
+@open_bug("unknown-keys-cross-and-stay-in-memory")
+def test_a_long_list_of_keys_that_nobody_has_does_not_cross(town):
+    keys = [f"{key:016x}" for key in range(2**60, 2**60 + 100_000)]
+    before = town[2].sent_bytes()
+    answer = town[2].call("POST", "/v1/studies", json.dumps({"snapshot": 1, "outages": keys}).encode())
+    assert answer.status == 400 or outcome(town[2], answer.json()["study"])["reason"] == "unknown_outage"
+    promised((sent := town[2].sent_bytes() - before) < 4 * len(keys), f"{sent} bytes have crossed")

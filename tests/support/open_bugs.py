@@ -10,7 +10,7 @@ class BrokenPromise(Exception):
 
 
 def open_bug(name, *, is_race=False):
-    """A test that passes fails the run, so that a cure shows, unless it is a race that the bug may lose."""
+    """A test that passes fails the run, so that a cure shows, unless timing or rounding may spare it."""
     return pytest.mark.xfail(reason=f"open bug: {name}", raises=BrokenPromise, strict=not is_race)
 
 
