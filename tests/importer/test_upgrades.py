@@ -13,6 +13,7 @@ from importing import Watcher, imported
 from raw_records import PLAIN, changed, network, raw
 from raw_ring import Ring
 from sample_networks import FEEDERS
+from solving import solved
 from upgrading import PREVIOUS, ROOT, again, await_program, from_last_release, install, to_next_release
 
 from harness.federation import Program
@@ -122,7 +123,9 @@ def test_a_new_federation_takes_its_imported_model(program, tmp_path):
 
 def test_the_default_list_of_the_last_release_is_known_as_that(program, tmp_path):
     bank = network(transformer=["ibus=3 jbus=1 kbus=2 ckt='T' x1_2=0.2 x2_3=0.2 x3_1=0.2"])
-    (file := tmp_path / "case.raw").write_bytes(raw(changed(FEEDERS, "bus", "area=2") | bank))
+    (file := tmp_path / "case.raw").write_bytes(
+        raw(solved(program, tmp_path, changed(FEEDERS, "bus", "area=2") | bank))
+    )
     program.succeed("import", file, tmp_path / "own", "--area", 1)
     listed = (tmp_path / "own/contingencies.csv").read_text()
     older = re.sub(r" winding \d,", ",", listed)
