@@ -223,11 +223,15 @@ class Client:
         body: dict[str, Any] = {"snapshot": int(snapshot), "note": note} | ({"study": None} if solved else {})
         if turn is not None:
             body["turn"] = int(turn)
+
+        def send(path: str, **more: Any) -> Any:
+            return self._replicas.open("PUT", f"/v1/constraints/{path}", body=json.dumps(body | more).encode()).json()
+
         if isinstance(ids, str):
-            path = f"/v1/constraints/{quote(ids, safe='')}/acknowledgement"
-        else:
-            path, body["constraints"] = "/v1/constraints/acknowledgement", list(ids)
-        return Acknowledged.of(self._replicas.open("PUT", path, body=json.dumps(body).encode()).json())
+            return Acknowledged.of([send(f"{quote(ids, safe='')}/acknowledgement")])
+        listed, most = list(ids), 10_000  # A body has a limit.
+        parts = [listed[first : first + most] for first in range(0, len(listed) or 1, most)]
+        return Acknowledged.of([send("acknowledgement", constraints=part) for part in parts])
 
     def handover(self, since: datetime) -> Handover:
         """What was raised in a shift or stands from before it, for how long, and who acknowledged it."""

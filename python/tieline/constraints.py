@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 from datetime import datetime
 from typing import Any, Literal
 
@@ -43,6 +43,10 @@ class Constraints:
     """Outages that collapse this center, or lose load here."""
     turn: int | None = None
     """Of the live list, for `acknowledge`."""
+    study: str | None = None
+    """That an estimate is."""
+    possibly_stale: bool = False
+    warning_percent: float | None = None
 
     @classmethod
     def of(cls, answer: Any) -> Constraints:
@@ -56,6 +60,9 @@ class Constraints:
             Caution.all_of(answer) or (),
             Caution.all_of({"cautions": answer["risks"]}) or (),
             answer.get("turn"),
+            answer.get("study"),
+            answer["possibly_stale"],
+            answer["warning_percent"],
         )
 
 
@@ -69,8 +76,8 @@ class Acknowledged:
     without_alarm: tuple[str, ...]
 
     @classmethod
-    def of(cls, answer: Any) -> Acknowledged:
-        return cls(tuple(answer["acknowledged"]), tuple(answer["raised_since"]), tuple(answer["without_alarm"]))
+    def of(cls, answers: list[Any]) -> Acknowledged:
+        return cls(*(tuple(id_ for answer in answers for id_ in answer[each.name]) for each in fields(cls)))
 
 
 @dataclass(frozen=True)
@@ -102,6 +109,8 @@ class Handover:
     """Those that stand, or have ended since the shift began. An element may have had several."""
     acknowledgements: pd.DataFrame
     """Each with the `id` and `since` of its alarm."""
+    incomplete_until: datetime | None = None
+    """Alarms up to then may be missing, since not all solutions could be taken in."""
 
     @classmethod
     def of(cls, answer: Any) -> Handover:
@@ -110,4 +119,5 @@ class Handover:
         return cls(
             _table(alarms, ["id", "kind", "element", "title", "kv", *_COURSE, "duration_s", "ended_at"]),
             _table(given, ["id", "since", "title", "time", "by", "snapshot", "note"]),
+            pd.Timestamp(until).to_pydatetime() if (until := answer.get("incomplete_until")) else None,
         )

@@ -162,10 +162,18 @@ class Replicas:
         self._urls = sorted(self._urls, key=lambda each: each == url)
 
 
+def _lines(response: httpx.Response) -> Iterator[str]:
+    """httpx would also end a line at letters that a label may have."""
+    rest = b""
+    for piece in response.iter_bytes():
+        *whole, rest = (rest + piece).split(b"\n")
+        yield from (line.decode() for line in whole)
+
+
 def _whole_events(response: httpx.Response) -> Iterator[dict[str, str]]:
     """An event counts only once its blank line has come, so one that is cut off is asked for again."""
     fields: dict[str, str] = {}
-    for line in response.iter_lines():
+    for line in _lines(response):
         if line.strip():
             name, _, value = line.partition(":")
             fields[name] = value.strip()

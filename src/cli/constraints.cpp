@@ -103,7 +103,7 @@ std::string remark_on(const Json& row) {
   return fmt::format("{}", fmt::join(parts, "; "));
 }
 
-/// An element, or the buses of a pocket with the worst first.
+/// An element, or the buses of a pocket that have one level, with the worst at that level first.
 using Line = std::vector<const Json*>;
 
 std::vector<Line> lines_of(const Json& rows, bool folds) {
@@ -112,7 +112,8 @@ std::vector<Line> lines_of(const Json& rows, bool folds) {
   for (const Json& row : rows) {
     const bool is_folded = folds && !row.at("pocket").is_null() && row.at("level") != "warning";
     const std::size_t place =
-        is_folded ? pockets.try_emplace(row.at("pocket"), lines.size()).first->second : lines.size();
+        is_folded ? pockets.try_emplace(Json::array({row.at("pocket"), row.at("level")}), lines.size()).first->second
+                  : lines.size();
     (place == lines.size() ? lines.emplace_back() : lines[place]).push_back(&row);
   }
   return lines;
@@ -128,16 +129,37 @@ std::string_view section_of(const Json& row) {
   return row.value("alarm", Json()).is_null() ? "Near a limit" : "Within its limits again";
 }
 
+/// Of the member that is furthest past its limit in that state, or nearest to it.
+std::string worst_text(const Line& line, const std::string& state) {
+  const Json& first = *line.front();
+  const double sign = text_of(first.at("pocket")).ends_with("-low") ? -1 : 1;
+  const auto past = [&](const Json* row) {
+    const Json& value = row->at(state + "_value");
+    const Json& limit = row->at(state + "_limit");
+    return value.is_null() || limit.is_null() ? std::nullopt
+                                              : std::optional(sign * (value.get<double>() - limit.get<double>()));
+  };
+  const bool decides_level = (state == "base") == (first.at("level") == "now");
+  return stress_text(decides_level ? first : *std::ranges::max(line, {}, past), state);
+}
+
+std::string most_outages_text(const Line& line) {
+  const auto count = [](const Json* row) {
+    return row->at("outages").is_null() ? SIZE_MAX : row->at("outages").get<std::size_t>();
+  };
+  return text_of(std::ranges::max(line, {}, count)->at("outages"));
+}
+
 Table::Row cells_of(const Line& line, bool is_live) {
   const Json& row = *line.front();
   const auto awaits = [](const Json* each) { return each->value("alarm", Json()) == "unacknowledged"; };
   const std::size_t others = line.size() - 1;
   Table::Row cells{text_of(row.at("title")) + (others == 0 ? "" : fmt::format(" and {} more", others)),
                    row.at("kv").is_null() ? "" : fmt::format("{:g}", row.at("kv").get<double>()),
-                   stress_text(row, "base"),
-                   stress_text(row, "worst"),
+                   worst_text(line, "base"),
+                   worst_text(line, "worst"),
                    outage_title(row),
-                   text_of(row.at("outages")),
+                   most_outages_text(line),
                    text_of(row.at("place"))};
   if (is_live) {
     cells.insert(cells.begin(), std::ranges::any_of(line, awaits) ? "UNACKNOWLEDGED" : text_of(row.at("alarm")));
@@ -179,15 +201,19 @@ void print_list(const Json& answer, const ConstraintsOptions& options) {
       headings.insert(headings.end(), {"id", "remarks"});
     }
     Table table(std::move(headings));
-    bool is_shown = section.starts_with("Violated");
+    std::size_t elements = 0;
+    bool is_folded = false;
     for (const Line& line : lines) {
-      if (section_of(*line.front()) == section && !table.skips_row(options.rows)) {
-        table.add(cells_of(line, is_live));
-        is_shown = true;
+      if (section_of(*line.front()) == section) {
+        elements += line.size();
+        is_folded = is_folded || line.size() > 1;
+        if (!table.skips_row(options.rows)) {
+          table.add(cells_of(line, is_live));
+        }
       }
     }
-    if (is_shown) {
-      table.print(section, options.rows);
+    if (elements > 0 || section.starts_with("Violated")) {
+      table.print(is_folded ? fmt::format("{}: {}. Lines", section, elements) : std::string(section), options.rows);
     }
   }
 }
@@ -195,7 +221,11 @@ void print_list(const Json& answer, const ConstraintsOptions& options) {
 void print_handover(const Json& answer) {
   fmt::print("Handover of {} from {} to {}, with {}\n", text_of(answer.at("center")), time_text(answer.at("since")),
              time_text(answer.at("measured_at")), answer.at("snapshot") == 0 ? "no solution yet" : source_text(answer));
-  const Table::Row headings{"since",   ">past a limit",  "element",         ">kV",
+  if (const Json until = answer.value("incomplete_until", Json()); !until.is_null()) {
+    fmt::print("INCOMPLETE: alarms up to {} may be missing, since not all solutions could be taken in\n",
+               time_text(until));
+  }
+  const Table::Row headings{"since",   ">open for",      "element",         ">kV",
                             ">raised", ">at worst, now", "after an outage", "acknowledgements"};
   for (const auto& [state, title] : {std::pair("unacknowledged", "UNACKNOWLEDGED"),
                                      {"returned", "Returned, and NOT ACKNOWLEDGED"},
@@ -267,27 +297,41 @@ Json ids_to_acknowledge(ReplicaClient& replica_client, const AcknowledgeOptions&
   return ids;
 }
 
-void acknowledge(const AcknowledgeOptions& options) {
+/// In parts, since a body has a limit. Gives the answers as one.
+Json send_acknowledgement(ReplicaClient& replica_client, Json given, const Json& ids) {
   constexpr double patience_s = 30;
+  constexpr std::ptrdiff_t most_in_a_call = 10'000;
+  Json all;
+  for (auto first = ids.begin(); all.is_null() || first != ids.end();) {
+    const auto last = first + std::min(most_in_a_call, ids.end() - first);
+    given["constraints"] = Json(std::exchange(first, last), last);
+    const std::string body = given.dump(-1, ' ', false, Json::error_handler_t::replace);
+    const Json answer = expect(replica_client.insist(
+        [&](Client& client) { return client.send("PUT", "/v1/constraints/acknowledgement", "application/json", body); },
+        for_seconds(patience_s)));
+    for (const char* result : {"acknowledged", "raised_since", "without_alarm"}) {
+      Json& so_far = *all.emplace(result, Json::array()).first;
+      so_far.insert(so_far.end(), answer.at(result).begin(), answer.at(result).end());
+    }
+  }
+  return all;
+}
+
+void acknowledge(const AcknowledgeOptions& options) {
   if (options.ids.empty() && !options.all) {
     throw InputError("name the alarms by the ids that `tieline constraints` prints, or give --all");
   }
   ReplicaClient replica_client =
       options.where.replica_client(node::Role::submit, ReplicaDiscovery::Default::only_center);
   replica_client.find_one_that_answers();
-  Json given{{"snapshot", options.snapshot},
-             {"note", options.note},
-             {"constraints", ids_to_acknowledge(replica_client, options)}};
+  Json given{{"snapshot", options.snapshot}, {"note", options.note}};
   if (options.solved) {
     given["study"] = nullptr;
   }
   if (options.turn != 0) {
     given["turn"] = options.turn;
   }
-  const std::string body = given.dump(-1, ' ', false, Json::error_handler_t::replace);
-  const Json answer = expect(replica_client.insist(
-      [&](Client& client) { return client.send("PUT", "/v1/constraints/acknowledgement", "application/json", body); },
-      for_seconds(patience_s)));
+  const Json answer = send_acknowledgement(replica_client, given, ids_to_acknowledge(replica_client, options));
   fmt::print("Acknowledged: {}\n", answer.at("acknowledged").size());
   std::vector<std::string> flaws;
   if (const Json& later = answer.at("raised_since"); !later.empty()) {

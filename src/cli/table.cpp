@@ -36,11 +36,13 @@ void Table::print(std::string_view title, std::size_t most_rows) const {
       fmt::format("\n{}: {}{}\n", title, count,
                   shown.size() < count ? fmt::format(" (the first {}; --rows 0 lists all)", shown.size()) : "");
   const auto add_line = [&](const Row& row) {
+    const std::ptrdiff_t start = std::ssize(text);
     for (std::size_t column = 0; column < row.size(); ++column) {
       const std::size_t gap = widths[column] - width_of(row[column]);
       const std::size_t before = holds_numbers(column) ? gap : 0;
       text.append(2 + before, ' ').append(row[column]).append(gap - before, ' ');
     }
+    std::replace(text.begin() + start, text.end(), '\n', ' ');  // A user's text stays in its cell.
     text.erase(text.find_last_not_of(' ') + 1).push_back('\n');
   };
   add_line(names);

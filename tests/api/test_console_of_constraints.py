@@ -11,6 +11,9 @@ from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 from test_console import MARKUP, browser, see, text, until  # noqa: F401
 from test_constraints import replicated, shire  # noqa: F401
+from tiny import Bus, Line, Network
+
+from harness.case import REFERENCE
 
 LINES = "#constraints tbody tr"
 
@@ -87,6 +90,33 @@ def test_a_new_alarm_sounds_until_it_is_acknowledged_with_a_note(shire, browser)
     see(browser, "#handover-list", MARKUP)
 
 
+def test_a_reload_silences_only_what_the_operator_has_silenced(shire, browser):  # noqa: F811
+    shire.publish(barn(110))
+    browser.get(shire.link(2))
+    for label in ("Silence", "Sound is on"):
+        browser.refresh()
+        see(browser, "#constraints-summary", "1 to acknowledge")
+        press(browser, "h1")
+        see(browser, "#horn", label)
+        press(browser, "#horn" if label == "Silence" else "h1")
+
+
+def test_a_blackout_sounds_each_time(shire, browser):  # noqa: F811
+    shire.publish()
+    browser.get(shire.link(2))
+    see(browser, LINES, "No element is near a limit")
+    press(browser, "h1")
+    for _ in range(2):
+        see(browser, "#horn", "Sound is on")
+        shire.publish({2: ["branch,4,status,0"]})
+        see(browser, "#horn", "Silence")
+        press(browser, "#horn")
+        shire.publish()
+        until(browser, lambda: "DE-ENERGISED" not in text(browser, "#alarms"))
+        see(browser, "#constraints-summary", "0 now")
+        until(browser, lambda: browser.execute_script("return !sessionStorage.silenced.includes('dark_here')"))
+
+
 def test_a_list_that_grows_old_sounds_too(shire, browser):  # noqa: F811
     shire.publish(barn(50))
     browser.get(shire.link(2))
@@ -119,6 +149,31 @@ def test_a_pocket_is_one_line_that_unfolds(shire, browser):  # noqa: F811
     assert live(shire[2])["alarms"]["acknowledged"] == 2
     press(browser, f"{LINES} .element button")
     assert len(browser.find_elements(By.CSS_SELECTOR, LINES)) == 2
+
+
+@pytest.mark.parametrize("mvar", [35, 45], ids=["one is low now", "both are"])
+def test_a_folded_pocket_shows_its_worst_voltage(stage, browser, mvar):  # noqa: F811
+    lines = [Line(x=0.025), Line(2, 3, x=0.5), Line(2, 4, x=0.03), Line(2, 4, x=0.29)]
+    buses = [Bus(1, REFERENCE), Bus(2), Bus(2, pd=10, qd=10, vmin=0.95), Bus(2, pd=100, qd=mvar, vmin=0.973)]
+    scene = stage(Network(buses, lines=lines), ["North,branch,3"])
+    scene.publish()
+    first, lowest = live(scene[2])["constraints"]
+    assert (first["pocket"], lowest["element"], lowest["level"] == "now") == (lowest["pocket"], 4, mvar == 45)
+    printed = scene.command("constraints", 2).stdout
+    assert f"{lowest['worst_value']:.4f}" in printed
+    assert ("Violated now: 2. Lines: 1" if mvar == 45 else "Violated after an outage: 1") in printed
+    browser.get(scene.link(2))
+    see(browser, "#constraints tbody", f"{lowest['worst_value']:.4f}")
+
+
+def test_an_estimates_failure_has_a_banner(shire, browser):  # noqa: F811
+    shire.publish()
+    browser.get(shire.link(2))
+    lose_the_far_center(shire)
+    shire.last += 1
+    shire.submit(1)
+    shire.submit(2, ["load,1,q,9000"])
+    see(browser, "#alarms", "the estimate of snapshot 2 HAS FAILED")
 
 
 def test_an_estimates_overload_is_on_the_tiles_and_in_the_table(shire, browser):  # noqa: F811

@@ -16,6 +16,7 @@ from constraining import (
     barn,
     by_title,
     estimate,
+    follow,
     homes,
     live,
     lose_the_far_center,
@@ -43,12 +44,6 @@ def replicated(program, tmp_path):
     study = write_study(tmp_path / "study", SHIRE, OUTAGES)
     with split(program, study, tmp_path / "federation", "--deadline", 5).running() as federation:
         yield Scene(federation)
-
-
-def follow(scene, steps, rows=barn, title="Lane"):
-    for amount, alarm in steps:
-        scene.publish(rows(amount))
-        assert alarm_of(scene, title) == alarm, (amount, live(scene[2]))
 
 
 def test_present_violations_come_first_under_their_owners_labels(shire):

@@ -56,6 +56,33 @@ def acknowledge(scene, title="Lane", snapshot=None, **more):
     return scene[2].call("PUT", path, json.dumps({"snapshot": snapshot or scene.last} | more).encode())
 
 
+def follow(scene, steps, rows=barn, title="Lane"):
+    for amount, alarm in steps:
+        scene.publish(rows(amount))
+        assert alarm_of(scene, title) == alarm, (amount, live(scene[2]))
+
+
+def state_of(scene, title, center=2):
+    row = by_title(live(scene[center])).get(title, {})
+    return row.get("alarm"), row.get("why")
+
+
+def acknowledge_all(replica, seen=None, note=None, **more):
+    """Every alarm of a list, by its snapshot and study."""
+    seen = seen or live(replica)
+    ids = [row["id"] for row in seen["constraints"] if row["alarm"]]
+    body = {"snapshot": seen["snapshot"], "study": seen["study"], "constraints": ids, "note": note} | more
+    return replica.succeed("PUT", "/v1/constraints/acknowledgement", json.dumps(body).encode()).json()
+
+
+def handover(replica):
+    return replica.get("/v1/constraints/handover?since=2000-01-01T00:00:00Z")["alarms"]
+
+
+def notes_in(alarms):
+    return [each["note"] for alarm in alarms for each in alarm["acknowledgements"]]
+
+
 def lose_the_far_center(scene: Scene):
     for replica in scene.federation.centers["area-3"]:
         scene.federation.kill(replica)

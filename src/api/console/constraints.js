@@ -15,17 +15,28 @@ const isViolated = (row) => row.level !== "warning";
 /** What is not known to be within its limits comes before what is. */
 const groupOf = (row) => (isViolated(row) ? 0 : row.why ? 1 : row.alarm ? 2 : 3);
 
-/** A line is its worst row, with its `members`. */
+/** The value, limit and unit of the member that is furthest past its limit in that state, or nearest to it. */
+function worstOf(members, state) {
+  const sign = members[0].pocket?.endsWith("-low") ? -1 : 1;
+  const past = (row) => (row[`${state}_value`] === null ? -Infinity : sign * (row[`${state}_value`] - row[`${state}_limit`]));
+  const worst = members.reduce((one, other) => (past(other) > past(one) ? other : one));
+  return Object.fromEntries(["value", "limit", "unit"].map((name) => [`${state}_${name}`, worst[`${state}_${name}`]]));
+}
+
+/** A line has `members` of one level, of which the first is the worst at that level. Each figure is the worst of all. */
 function linesOf(rows) {
   const lines = new Map();
   for (const row of rows.toSorted((a, b) => groupOf(a) - groupOf(b))) {
-    const key = row.pocket && !unfolded.has(row.pocket) ? `${row.pocket} ${groupOf(row)}` : row.id;
+    const key = row.pocket && !unfolded.has(row.pocket) ? `${row.pocket} ${row.level} ${groupOf(row)} ${row.why ?? ""}` : row.id;
     if (!lines.has(key)) {
-      lines.set(key, { ...row, rank: lines.size, members: [] });
+      lines.set(key, []);
     }
-    lines.get(key).members.push(row);
+    lines.get(key).push(row);
   }
-  return [...lines.values()];
+  return [...lines.values()].map((members, rank) => ({
+    ...members[0], ...worstOf(members, members[0].level === "now" ? "worst" : "base"), rank, members,
+    outages: members.reduce((most, { outages }) => (most === null || outages === null ? null : Math.max(most, outages)), 0),
+  }));
 }
 
 export function stressText({ value, limit, unit }) {

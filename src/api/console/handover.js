@@ -20,7 +20,7 @@ const table = new Table(byId("handover-list"), {
     { title: "Alarm", value: (alarm) => states.indexOf(alarm.alarm), cell: stateOf },
     { title: "Element", value: (alarm) => alarm.title },
     { title: "Since, UTC", number: true, value: (alarm) => alarm.since, cell: (alarm) => dateAndClock(alarm.since) },
-    { title: "Lasted", number: true, value: (alarm) => alarm.duration_s, cell: (alarm) => age(alarm.duration_s) },
+    { title: "Open for", number: true, value: (alarm) => alarm.duration_s, cell: (alarm) => age(alarm.duration_s) },
     { title: "Raised", number: true, value: (alarm) => alarm.times_raised },
     { title: "At worst", value: (alarm) => peakText(alarm.peak_now ?? alarm.peak_after_outage),
       cell: (alarm) => [alarm.peak_now, alarm.peak_after_outage].filter(Boolean).map((peak) => html("div", {}, peakText(peak))) },
@@ -34,15 +34,21 @@ const table = new Table(byId("handover-list"), {
   },
 });
 
+const gap = html("p", { id: "handover-gap", class: "caution-text" });
+byId("handover-list").before(gap);
+
 let opened = 0;
 
 async function read() {
   const ticket = ++opened;
   table.show([], "Reading…");
+  gap.hidden = true;
   const answer = await get(`/v1/constraints/handover?since=${new Date(`${since.value}Z`).toISOString()}`)
     .catch((error) => ({ alarms: [], problem: `It cannot be read: ${error.message}.` }));
   if (ticket === opened) {
     table.show(answer.alarms, answer.problem);
+    gap.hidden = !answer.incomplete_until;
+    gap.textContent = gap.hidden ? "" : `⚠ INCOMPLETE: alarms up to ${dateAndClock(answer.incomplete_until)} UTC may be missing.`;
   }
 }
 

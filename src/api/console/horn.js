@@ -1,5 +1,5 @@
-// Sounds for each alarm that is raised, until it is acknowledged or the operator silences it. Silence must mean that
-// all is well, so it also sounds when the list has grown old.
+// Sounds for each alarm, until it is acknowledged or the operator silences it in this tab. Silence must mean that all is
+// well, so it also sounds for a caution of the present state, and when the list has grown old.
 
 import { byId } from "./dom.js";
 
@@ -7,14 +7,13 @@ const repeatMs = 5000;
 const button = byId("horn");
 /** A browser lets a page sound only once somebody has touched it. */
 let audio = null;
-let waiting = [];
-/** Null until the first list, whose alarms are not news. */
-let heard = null;
-let isOld = null;
-let hasGrownOld = false;
+/** For each of the two causes, what is wrong with its count. `silenced` has the same form, and outlasts a reload. */
+const waiting = { list: {}, age: {} };
+let silenced = JSON.parse(sessionStorage.getItem("silenced")) ?? { list: {}, age: {} };
 
 const isMuted = () => localStorage.getItem("muted") === "yes";
-const isSounding = () => hasGrownOld || waiting.some((raising) => !heard.has(raising));
+const exceeds = (counts, known) => Object.entries(counts).some(([name, count]) => count > (known[name] ?? 0));
+const isSounding = () => exceeds(waiting.list, silenced.list) || exceeds(waiting.age, silenced.age);
 
 function label() {
   const state = isMuted() ? "off" : isSounding() && audio ? "sounding" : audio ? "on" : "blocked";
@@ -37,21 +36,34 @@ function sound() {
   }
 }
 
-export function soundNewAlarms(rows) {
-  const earlier = new Set(waiting);
-  waiting = rows.filter(({ alarm }) => alarm && alarm !== "acknowledged").map((row) => `${row.id} ${row.since} ${row.times_raised}`);
-  heard = new Set(waiting.filter((raising) => heard?.has(raising) ?? true));
-  waiting.some((raising) => !heard.has(raising) && !earlier.has(raising)) ? sound() : label();
+/** What has gone is no longer silenced, so it sounds if it comes back. */
+function soundFor(cause, counts) {
+  const isNews = exceeds(counts, waiting[cause]) && exceeds(counts, silenced[cause]);
+  waiting[cause] = counts;
+  if (exceeds(silenced[cause], counts)) {
+    const left = Object.entries(silenced[cause]).filter(([name]) => name in counts);
+    silence({ [cause]: Object.fromEntries(left.map(([name, count]) => [name, Math.min(count, counts[name])])) });
+  }
+  isNews ? sound() : label();
 }
 
-export function soundIfOld(isOldNow) {
-  hasGrownOld = isOldNow && (hasGrownOld || isOld === false);
-  isOld = isOldNow;
+function silence(causes) {
+  silenced = { ...silenced, ...causes };
+  sessionStorage.setItem("silenced", JSON.stringify(silenced));
 }
+
+export function soundAlarms(list) {
+  const rows = (list?.constraints ?? []).filter(({ alarm }) => alarm && alarm !== "acknowledged");
+  const cautions = (list?.cautions ?? []).filter(({ level }) => level === "alarm");
+  soundFor("list", Object.fromEntries([...rows.map((row) => [`${row.id} ${row.since}`, row.times_raised]),
+    ...cautions.map(({ kind, count }) => [kind, kind === "unlisted" ? 1 : count])]));
+}
+
+export const soundIfOld = (isOld) => soundFor("age", isOld ? { old: 1 } : {});
 
 button.addEventListener("click", () => {
   if (button.className === "sounding") {
-    [heard, hasGrownOld] = [new Set(waiting), false];
+    silence(waiting);
   } else if (button.className !== "blocked") {
     localStorage.setItem("muted", isMuted() ? "no" : "yes");
   }

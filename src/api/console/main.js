@@ -8,7 +8,7 @@ import { age, byId, clock, dateAndClock, html, some } from "./dom.js";
 import { openOutageNamed, showFindings, showTiles } from "./findings.js";
 import "./handover.js";
 import { openHistory } from "./history.js";
-import { soundIfOld, soundNewAlarms } from "./horn.js";
+import { soundAlarms, soundIfOld } from "./horn.js";
 import { showMap } from "./map.js";
 import { showMeasurements } from "./measurements.js";
 import { ageOf, now, readLiveList, readTheRest, withAreas } from "./reading.js";
@@ -212,7 +212,7 @@ const refreshLiveList = inTurn(async () => {
   try {
     const list = await readLiveList(view.live);
     if (list?.constraints !== view.live?.constraints || !list) {
-      soundNewAlarms(list?.constraints ?? []);
+      soundAlarms(list);
     }
     [view.live, view.liveProblem] = [list, null];
   } catch (error) {

@@ -182,6 +182,10 @@ void record(AlarmBook& book, AlarmSource source) {
   book.set_raised(book.raised() + source.raised());
   book.set_clock_us(std::max(book.clock_us(), source.measured_at_us()));
   if (!source.has_study()) {
+    const AlarmSource& earlier = book.solution();
+    if (source.follows_a_gap() || (earlier.lack() != AlarmSource::NOTHING && earlier.snapshot() != source.snapshot())) {
+      book.set_whole_since_us(source.measured_at_us());
+    }
     source.clear_cautions();  // No event needs them.
     *book.mutable_solution() = source;
   }

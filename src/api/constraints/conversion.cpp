@@ -13,6 +13,15 @@ namespace {
 using center::Acknowledgement;
 using center::Alarm;
 
+/// The shown source was saved without them.
+AlarmSource counts_of(const AlarmSource& source) {
+  AlarmSource counts;
+  counts.set_raised(source.raised());
+  counts.set_violated_now(source.violated_now());
+  counts.set_violated_after_outage(source.violated_after_outage());
+  return counts;
+}
+
 class Conversion {
  public:
   explicit Conversion(AlarmBook& book) : book_(book) {}
@@ -21,6 +30,9 @@ class Conversion {
   void convert_sources() {
     std::uint64_t turn = 0;
     for (AlarmSource& source : *book_.mutable_recent()) {
+      if (source.turn() == book_.shown().turn()) {
+        book_.mutable_shown()->MergeFrom(counts_of(source));
+      }
       source.set_was_newest(source.turn() > 0);
       turn = std::max(turn, source.turn());
       source.set_turn(turn);

@@ -64,6 +64,10 @@ bool is_judged(const Alarm& alarm) {
   return !alarm.is_violated() && !alarm.has_estimated();
 }
 
+bool is_shown_clear(const Alarm& alarm) {
+  return alarm.is_clear() && !is_held(alarm) && is_checked(alarm);
+}
+
 /// Draws what follows from its doubts and checks.
 void conclude(Alarm& alarm, const AlarmSource& solution) {
   if (is_held(alarm)) {
@@ -71,7 +75,7 @@ void conclude(Alarm& alarm, const AlarmSource& solution) {
   } else if (alarm.returned_at_us() == 0) {
     alarm.set_returned_at_us(solution.measured_at_us());
   }
-  alarm.set_has_been_clear(alarm.has_been_clear() || (alarm.is_clear() && !is_held(alarm) && is_checked(alarm)));
+  alarm.set_has_been_clear(alarm.has_been_clear() || is_shown_clear(alarm));
 }
 
 /// One alarm's way through the states after its outages.
@@ -82,8 +86,9 @@ class Check {
 
   static bool is_due(const Alarm& alarm, std::uint64_t turn) {
     const bool could_be_clear = alarm.is_clear() && (alarm.has_acknowledged() || !alarm.has_been_clear());
+    const bool has_failed = alarm.has_failed_check() && alarm.checked_in_turn() == turn;
     return is_judged(alarm) && !holds_an_alarm(alarm.doubt()) && !is_checked(alarm) &&
-           (alarm.may_be_dark() || could_be_clear) && !(alarm.has_failed_check() && alarm.checked_in_turn() == turn);
+           (alarm.may_be_dark() || could_be_clear) && !has_failed;
   }
 
   void go_on(const RebuiltStates& states) {
@@ -227,7 +232,7 @@ void end_cleared(AlarmBook& book) {
     return;
   }
   const auto stays = [](const Alarm* each) {
-    return !(each->has_acknowledged() && is_judged(*each) && each->is_clear() && !is_held(*each) && is_checked(*each));
+    return !each->has_acknowledged() || !is_judged(*each) || !is_shown_clear(*each);
   };
   auto& alarms = *book.mutable_alarms();
   const auto kept = static_cast<int>(std::stable_partition(alarms.pointer_begin(), alarms.pointer_end(), stays) -

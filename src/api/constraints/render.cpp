@@ -284,6 +284,10 @@ std::string render_handover(const Handover& handover, WallTime since, CenterId c
   json.object([&] {
     json.field("center", membership.name_of(center)).field("since", format_time(since));
     write_source(json, shown, membership);
+    const AlarmSource& solution = handover.book().solution();
+    const std::int64_t whole_since_us =
+        solution.lack() == AlarmSource::NOTHING ? handover.book().whole_since_us() : solution.measured_at_us();
+    json.field("incomplete_until", time_at(whole_since_us) > since ? time_text(whole_since_us) : std::nullopt);
     json.objects("alarms", handover.entries(), [&](const Handover::Entry* entry) {
       const Alarm& alarm = entry->alarm;
       const std::int64_t until_us = alarm.returned_at_us() != 0 ? alarm.returned_at_us() : shown.measured_at_us();

@@ -68,10 +68,12 @@ bool Sources::Search::keep_if_new(const node::ListedSolution& listed) {
   const AlarmSource& taken = book->solution();
   // After a restore of every center, the book may be of a history that is lost.
   const bool is_of_another_history = found.empty() && !allows_stale && listed.digest.bytes() != taken.digest();
-  const bool is_too_old =
-      found.size() == longest_backlog ||
-      (!book->has_solution() && !found.empty() && listed.measured_at < found.back().measured_at - first_span);
-  if ((raw(listed.snapshot) <= taken.snapshot() && !is_of_another_history) || is_too_old) {
+  if (raw(listed.snapshot) <= taken.snapshot() && !is_of_another_history) {
+    return false;
+  }
+  leaves_a_gap = found.size() == longest_backlog || (!book->has_solution() && !found.empty() &&
+                                                     listed.measured_at < found.back().measured_at - first_span);
+  if (leaves_a_gap) {
     return false;
   }
   found.push_front(listed);
@@ -88,6 +90,7 @@ std::deque<AlarmSource> Sources::with_estimates(const Search& search) const {
   auto next = estimates.begin();
   for (const node::ListedSolution& listed : search.found) {
     AlarmSource source = source_of(listed.snapshot);
+    source.set_follows_a_gap(search.leaves_a_gap && &listed == &search.found.front());
     for (; next != estimates.end() && is_older(*next, source); ++next) {
       all.push_back(*next);
     }

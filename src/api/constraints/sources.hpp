@@ -50,6 +50,7 @@ class Sources : public std::enable_shared_from_this<Sources> {
     bool allows_stale = false;
     node::Answered<std::deque<AlarmSource>> done;
     std::deque<node::ListedSolution> found;  ///< The oldest first.
+    bool leaves_a_gap = false;
 
     /// They come newest first.
     bool keep_if_new(const node::ListedSolution& listed);
