@@ -290,6 +290,7 @@ def test_an_estimate_raises_alarms_in_every_view_and_ends_none(shire):
         event = next(client.estimates())
         assert (event.snapshot, event.absent, event.now, event.raised) == (2, ("area-3",), 1, 1)
         assert client.constraints().source == "estimate"
+    assert shire[2].outcome(2)["state"] == "incomplete", "so that its refusal is not the first line"
     watch = [shire.federation.program.path, "watch", shire.folder(2), "--estimates"]
     with subprocess.Popen(watch, stdout=subprocess.PIPE, text=True) as watcher:
         line = watcher.stdout.readline()

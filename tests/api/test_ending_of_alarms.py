@@ -85,6 +85,13 @@ def test_no_alarm_returns_because_its_outage_darkens_it_in_place_of_another_bus(
     assert state_of(scene, "Town") == ("returned", None)
 
 
+def test_an_alarm_that_a_greater_blackout_holds_does_not_swallow_the_next_overload(stage):
+    scene = stage(SHIRE, ["Tower,branch,North", "Tower,branch,Street"])
+    scene.publish(homes(150, "branch,Street,status,0"))
+    acknowledge(scene, "South")
+    follow(scene, [(40, "acknowledged"), (150, "unacknowledged"), (40, "returned")], homes, "South")
+
+
 @pytest.mark.parametrize("outages", [[], ["Open,switch,Coupler"]], ids=["one bus", "two pieces"])
 def test_a_busbar_keeps_its_alarm_when_a_coupler_joins_it_to_another(stage, outages):
     branches = ["Tie,Hill,Vale,0.01,", "To A,Vale,A,0.9,", "North,Vale,B,0.04,", "South,Vale,B,0.12,"]

@@ -16,7 +16,9 @@ queue, so only a stop left the cycle. No answer was affected, but it fails `make
 In 0.9.0, two seeds of `AlarmStorm` left 170 kB each. A reader that waits for the next pass keeps the desk alive, and the desk owned the list of those readers.
 It happens only as the process ends, and shows only under `make sanitize`.
 
-**It is open.** `experiments/heap/waiting-callers-go-with-their-pass.patch`, against `a913dfd5`, lets the running pass own that list, and ends the leak. It landed, and was taken out: GCC 12 then
-warns of an uninitialised value in `AnswerCache::has`, which fails the strict build. It had been built only under the sanitizers.
+**Fix.** The running pass owns that list. That landed once and was taken out, since GCC 12 then warned of an uninitialised value in `AnswerCache::has`, which fails the strict build.
+It had been built only under the sanitizers. `has` now searches the few loads in order, which gives no warning. The sanitizers have not been run on this form.
 
-**A wrong guess.** `AnswerCache` owns the callers of a load in the same way, and was cured first. The leak stayed. The patch has that cure too, since its cycle can also arise.
+**A wrong guess.** `AnswerCache` owned the callers of a load in the same way, and was cured first. The leak stayed. It keeps that cure, since its cycle can also arise.
+
+**Test.** `tests/node/answers_test.cpp` for the cache, and `AlarmStorm` under `make sanitize` for the desk.

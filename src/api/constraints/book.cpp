@@ -90,11 +90,20 @@ class Taking {
   }
 
  private:
+  /// An outage that cuts off more than it did may have held it for long, and is another event than was acknowledged.
+  [[nodiscard]] bool comes_back(const Alarm& alarm, const Constraint& row) const {
+    const auto cuts_off_more = [&](solver::OutageKey key) {
+      return doubt_about(alarm, half_of(key), constraints_) == Doubt::darkens_buses;
+    };
+    return alarm.has_been_clear() ||
+           (alarm.doubt() == Alarm::DARKENS_BUSES && std::ranges::any_of(row.outages, cuts_off_more));
+  }
+
   [[nodiscard]] bool is_news(const Alarm& alarm, const Constraint& row) const {
     const bool is_late = !source_.was_newest();
     const bool becomes_now = row.level == Level::now && !alarm.has_been_now() &&
                              (!is_late || source_.measured_at_us() > alarm.now_until_us());
-    if (alarm.times_raised() == 0 || becomes_now || (alarm.has_been_clear() && !is_overtaken_)) {
+    if (alarm.times_raised() == 0 || becomes_now || (!is_overtaken_ && comes_back(alarm, row))) {
       return true;
     }
     const auto is_worse_than = [&, excess = excess_of(row)](const AlarmExcess& before) {
@@ -248,7 +257,8 @@ bool is_as_new(const AlarmSource& source, const AlarmSource& other) {
 
 bool has_taken(const AlarmBook& book, const AlarmSource& source) {
   return std::ranges::any_of(book.recent(), [&](const AlarmSource& each) {
-    return each.snapshot() == source.snapshot() && each.study() == source.study();
+    return each.snapshot() == source.snapshot() && each.study() == source.study() &&
+           each.lack() != AlarmSource::UNREADABLE;
   });
 }
 

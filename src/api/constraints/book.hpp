@@ -40,7 +40,7 @@ AlarmSource mark_of(const AlarmSource& source);
 bool is_older(const AlarmSource& first, const AlarmSource& second);
 /// By its ID or its time, since either may be wrong in the other.
 bool is_as_new(const AlarmSource& source, const AlarmSource& other);
-/// Lately.
+/// Lately, and unless it could not be read.
 bool has_taken(const AlarmBook& book, const AlarmSource& source);
 /// The live list gave its rows.
 bool was_shown(const AlarmSource& source);

@@ -39,9 +39,7 @@ void Handover::add(std::span<const store::KeyedNote> notes) {
       covers.Swap(whole.mutable_covers());
       const Acknowledgement* given = nullptr;
       for (const Acknowledgement::Cover& cover : covers) {
-        if (Entry* entry = entry_for(whole, cover);
-            entry != nullptr &&
-            std::ranges::count(entry->alarm.acknowledgements(), whole.at_us(), &Acknowledgement::at_us) == 0) {
+        if (Entry* entry = entry_for(whole, cover)) {
           given = given != nullptr ? given : &acknowledgements_.emplace_back(whole);
           add_to(*entry, *given);
         }
@@ -100,7 +98,12 @@ void Handover::add_to(Entry& entry, const Acknowledgement& given) {
     return std::tuple(each.snapshot(), each.shown().study(), std::string_view(each.by()),
                       std::string_view(each.note()));
   };
-  if (entry.acknowledgements.empty() || said(*entry.acknowledgements.back()) != said(given)) {
+  // A conversion may have saved one that is elsewhere too.
+  const auto is_copy = [&](const Acknowledgement* each) {
+    return each->at_us() == given.at_us() && each->by() == given.by() && each->note() == given.note();
+  };
+  const auto& earlier = entry.acknowledgements;
+  if (earlier.empty() || (said(*earlier.back()) != said(given) && std::ranges::none_of(earlier, is_copy))) {
     entry.acknowledgements.push_back(&given);
     text_bytes_ += given.note().size();
   }

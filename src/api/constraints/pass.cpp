@@ -296,6 +296,12 @@ class Desk::Pass : public std::enable_shared_from_this<Pass> {
         return;
       }
     }
+    // Every pass tries an estimate again.
+    if (source.has_study() && std::ranges::count(book().recent(), source.study(), &AlarmSource::study) > 0) {
+      awaited_.pop_front();
+      runtime_.after({}, [self = shared_from_this()] { self->take_next(); });
+      return;
+    }
     set_lack(source, AlarmSource::UNREADABLE, refusal.message);
     take_without_rows(source);
   }

@@ -143,7 +143,7 @@ std::vector<AlarmSource> Sources::new_estimates(const AlarmBook& book) const {
 
 void Sources::try_again(const AlarmBook& book) {
   const AlarmSource& unread = book.unassessed();
-  if (unread.lack() == AlarmSource::UNREADABLE && !std::exchange(is_trying_again_, true)) {
+  if (unread.lack() == AlarmSource::UNREADABLE && !unread.has_study() && !std::exchange(is_trying_again_, true)) {
     constraints(unread, {}, [self = shared_from_this(), turn = unread.turn()](const auto& answer) {
       self->readable_turn_ = std::holds_alternative<Refusal>(answer) ? std::nullopt : std::optional(turn);
       self->is_trying_again_ = false;

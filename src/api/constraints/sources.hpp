@@ -28,7 +28,7 @@ class Sources : public std::enable_shared_from_this<Sources> {
   /// Those that this replica has, of snapshots that are refused or lack a center which is down. The oldest comes first.
   /// One that has failed has the time of its order.
   [[nodiscard]] std::vector<AlarmSource> new_estimates(const AlarmBook& book) const;
-  /// If the book's newest source could not be read, and now can, `find_new` gives it again.
+  /// If the book's newest solution could not be read, and now can, `find_new` gives it again.
   void try_again(const AlarmBook& book);
 
   /// As the ledger has it.
