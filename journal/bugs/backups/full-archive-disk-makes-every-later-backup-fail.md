@@ -10,7 +10,7 @@ Bug `full-archive-disk-makes-every-later-backup-fail`. A model that tested 0.9.0
 **Fix.** Files are written into the archive's folder of drafts, and get their names, in order, once their batch has been synced and read back.
 A failed run removes its drafts, and the next run removes those of a killed one.
 
-**Cost.** A rename for each file, and one more sync of a folder for each batch of 1,024.
+**Cost.** A rename for each file, and two more syncs of folders for each batch of 1,024.
 
 **Not cured.** A torn file that an earlier release has left cannot be told from a sound copy that was damaged later, which a backup must report.
 The error names it, and the operator removes it.

@@ -141,8 +141,6 @@ class Move {
         made_room_(std::move(made_room)),
         present_(read_rows(data_)) {
     fs::remove_all(archive_ / draft_name);
-    fs::create_directories(drafts_);
-    fs::permissions(drafts_, fs::perms::owner_all);
   }
   Move(const Move&) = delete;
   Move& operator=(const Move&) = delete;
@@ -224,6 +222,10 @@ class Move {
     if (const std::optional<std::string> sound = read_packed(archive_, digest)) {
       files_.write_again(blob_path(archive_ / "blobs", digest), *sound);
     } else if (!fs::exists(drafts_ / digest.hex())) {
+      if (drafted_.empty()) {
+        fs::create_directories(drafts_);
+        fs::permissions(drafts_, fs::perms::owner_all);
+      }
       files_.write(drafts_ / digest.hex(), *packed);
       drafted_.push_back(digest);
     }
@@ -233,12 +235,13 @@ class Move {
 
   /// Whatever bears a blob's name counts as archived, and as damaged ever after if it is not whole.
   void name_drafts() {
-    std::set<fs::path> folders;
+    std::set<fs::path> folders = {archive_};
     for (const Digest& digest : std::exchange(drafted_, {})) {
       const fs::path target = blob_path(archive_ / "blobs", digest);
       fs::rename(drafts_ / digest.hex(), target);
       folders.insert(target.parent_path());
     }
+    fs::remove_all(archive_ / draft_name);
     for (const fs::path& folder : folders) {
       require(sync_path(folder), folder);
     }
