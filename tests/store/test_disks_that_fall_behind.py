@@ -4,6 +4,7 @@ from pathlib import Path
 
 from deployment import Deployment
 from namespaces import in_namespaces, mount_disk
+from open_bugs import open_bug, promised
 from shims import build_shim
 from stalled_ledger import MOST_RECORDS, fill, has_stopped, position_at
 from studying import counted
@@ -83,8 +84,10 @@ def test_a_replica_that_has_long_been_full_says_so_and_steps_aside(program, tmp_
         wait_until(full.is_healthy, "it has caught up")
 
 
+@open_bug("hindmost-full-replica-gives-no-live-list")
 @in_namespaces
-def test_latest_stays_readable_when_full_replicas_stop_at_different_records(program, study, tmp_path):
+def test_reads_go_on_when_full_replicas_stop_at_different_records(program, study, tmp_path):
+    """Only the live list is expected to fail. A failure of `latest` fails the run."""
     federation, latest = Deployment(program, study, tmp_path), 100_000
     federation.keep_data_in_memory()
     center, neighbour = federation.centers["area-1"], federation.centers["area-2"][0]
@@ -98,7 +101,11 @@ def test_latest_stays_readable_when_full_replicas_stop_at_different_records(prog
                 fill(disk)
             at_once(range(first, first + 20), lambda each: neighbour.submit(each, now(), NO_READINGS, "&partial=true"))
             neighbour.outcome(first + 19)
+            if position_at(center[0]) + 40 < position_at(center[1]) == position_at(neighbour):
+                center[1].call("GET", "/v1/advisory")  # It pulls the refusals that the first will never hear of.
             if first > 2300 and all(has_stopped(each, neighbour) for each in center[:2]):
                 break
         assert position_at(center[0]) < position_at(center[1]) < position_at(neighbour) - 100
         assert [each.get("/v1/solutions/latest")["solution"]["snapshot"] for each in center] == [latest] * 3
+        statuses = [each.call("GET", "/v1/constraints").status for each in center]
+        promised(statuses == [200] * 3, f"the live lists give {statuses}")

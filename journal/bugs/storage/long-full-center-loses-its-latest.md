@@ -12,7 +12,8 @@ answer that has such a slot and no record. The slot must be one that its ledger 
 
 **Weighed.** A higher limit only puts it off. Following a sibling past the limit has no bound if that sibling's disk is sound.
 
-**What remains.** Records from a sibling that is ahead still wait. So beside a sound sibling the full replicas give no live list, and from
-then on retention cannot agree to erase. `archive`, or any other room, ends both at once.
+**What remains.** Records from a sibling that is ahead still wait. So the replica that stopped first can give no live list
+(`hindmost-full-replica-gives-no-live-list`), and by reading, retention can no longer agree to erase. `archive`, or any other room, ends both.
+To take those records unchecked would let a replica of another history mark snapshots as refused.
 
 **Test.** `tests/store/test_disks_that_fall_behind.py`.
