@@ -63,6 +63,19 @@ would export at the ends of its span, by its schedules. If that cannot balance t
 - So is any study of an unpublished snapshot, with or without changes, whose slack is that far from the latest solution's.
 - Each delegate reads its part of a solution before it joins. No study is solved twice any more.
 
+Three centers with 13,000 buses and 12,000 outages, on four cores of a busy machine, with 0.9.0 and the cure in turn. The new times include saving the order.
+
+| A study of | 0.9.0 | With the span |
+|---|---|---|
+| One outage, median of seven | 0.220, 0.232, 0.244 s | 0.244, 0.265, 0.251 s |
+| All outages | 2.69, 2.68, 2.69 s | 2.57, 2.87, 2.76 s |
+
+## The test
+
+`tests/study/test_limits_beyond_the_span.py` has twin snapshots that differ only in the neighbours' far limits. 0.9.0 told them apart at its 13th random study. With the
+span, 2,000 gave the same answers: 1,138 done, 119 in part, 699 `unbalanced` and 44 `diverged`. My first twins were too alike, and 0.9.0 passed 120 studies of them.
+One factor also differed with the cure, by exactly the flow's size: both ends of its line held 1 pu, so rounding chose which end was the worse.
+
 ## What was not needed, and what is left
 
 Capability curves need no flattening: they are read at the scheduled output, which the slack does not move.

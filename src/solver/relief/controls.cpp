@@ -314,9 +314,11 @@ class Effects {
         const int index = running_unit_of(control).value();
         const double mw = model_.grid->generators[index].pg_mw;
         const Sloped sloped{index, range_moved(control, mw - small_move_mw / 2, mw + small_move_mw / 2), &*effect};
-        if (const Unit& unit = network_.units[index]; !unit.may_regulate || sloped.by_mvar == ReactiveRange()) {
+        const Unit& unit = network_.units[index];
+        if (!unit.may_regulate || sloped.by_mvar == ReactiveRange()) {
           continue;
-        } else if (unit.controller) {
+        }
+        if (unit.controller) {
           const std::size_t turn = counts[*unit.controller]++;
           turns.resize(std::max(turns.size(), turn + 1));
           turns[turn].push_back(sloped);
