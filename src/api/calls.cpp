@@ -75,8 +75,8 @@ void Calls::compute_part(const node::Solution& solution, node::Wanted wanted, no
                          ReadRoom::Compute<Text> compute) {
   const SnapshotId snapshot{solution.record.snapshot()};
   compute_in_turn(computed_reads_, std::move(wanted), std::move(done),
-                  [room = room_, snapshot, compute = std::move(compute)](node::Answered<Text> computed) {
-                    within_memory<Text>(room, snapshot, std::move(computed), compute);
+                  [room = room_, snapshot, compute = std::move(compute)](const node::Answered<Text>& computed) {
+                    within_memory<Text>(room, snapshot, computed, compute);
                   });
 }
 

@@ -35,7 +35,7 @@ class ReadRoom : public std::enable_shared_from_this<ReadRoom> {
 
   /// The same for a read of this center's part of that solution.
   template <typename Value>
-  void admit(SnapshotId solution, node::Answered<Value> done, Compute<Value> compute) {
+  void admit(SnapshotId solution, const node::Answered<Value>& done, const Compute<Value>& compute) {
     find_size(solution, node::then<std::size_t>(done, [room = weak_from_this(), done, compute](std::size_t bytes) {
                 if (const auto self = room.lock()) {
                   self->admit<Value>(bytes, done, compute);
@@ -57,10 +57,10 @@ class ReadRoom : public std::enable_shared_from_this<ReadRoom> {
 
 /// `size` is as in `ReadRoom::admit`. The read is dropped if the room has gone.
 template <typename Value>
-void within_memory(const std::weak_ptr<ReadRoom>& room, auto size, node::Answered<Value> done,
-                   ReadRoom::Compute<Value> compute) {
+void within_memory(const std::weak_ptr<ReadRoom>& room, auto size, const node::Answered<Value>& done,
+                   const ReadRoom::Compute<Value>& compute) {
   if (const auto held = room.lock()) {
-    held->admit<Value>(size, std::move(done), std::move(compute));
+    held->admit<Value>(size, done, compute);
   }
 }
 
