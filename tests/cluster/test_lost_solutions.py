@@ -7,11 +7,13 @@ import signal
 
 import pytest
 from deployment import Deployment
+from open_bugs import open_bug, promised
+from studying import HEADER, ranked, tomorrow
 from tiny import Network
 
 from harness.replica import wait_until
 
-UNAVAILABLE = 503
+NOT_FOUND, UNAVAILABLE = 404, 503
 
 
 @pytest.fixture
@@ -127,3 +129,16 @@ def test_what_an_archive_still_serves_is_not_lost(program, federation, tmp_path,
     await_count(center, 1)
     assert ["solution 3," in each for each in told_of_losses(center[0])] == [True]
     assert center[0].get("/v1/solutions/1/area")["buses"]
+
+
+@open_bug("lost-latest-solution-refuses-a-forecast")
+def test_a_forecast_is_taken_while_the_latest_solution_is_lost(program, federation, tmp_path):
+    center = federation.centers["area-1"]
+    federation.wipe(*center)
+    for replica in center:
+        program.succeed("restore", "--config", replica.settings, tmp_path / f"backup-{replica.replica}")
+    federation.restart(center)
+    await_count(center, 2)
+    path, rows = ranked(center[0], f"/v1/forecast?for={tomorrow()}"), f"{HEADER}gen,1,pg,90\n".encode()
+    promised((answer := center[0].call("PUT", path, rows)).status != NOT_FOUND, answer)
+    center[0].succeed("PUT", path, rows)
