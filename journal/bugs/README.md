@@ -112,8 +112,17 @@
 
 ## Clients
 
+- [`acknowledge --all` was refused in a storm](clients/acknowledge-all-is-refused-in-a-storm.md)
+- [An acknowledgement covered what a late estimate raised](clients/acknowledgement-covers-what-a-late-estimate-raised.md)
+- [An acknowledgement passed to a parallel line](clients/acknowledgement-passes-to-a-parallel-line.md)
+- [An acknowledgement passed to a renumbered bus](clients/acknowledgement-passes-to-a-renumbered-bus.md)
+- [An alarm ended because its outage darkened a neighbour](clients/alarm-ends-because-the-outage-darkens-a-neighbour.md)
+- [An alarm ended while its line was dark](clients/alarm-ends-while-its-line-is-dark.md)
+- [An estimate's alarm never ended](clients/alarm-of-an-estimate-never-ends.md)
+- [An alarm returned when a coupler closed](clients/alarm-returns-when-a-coupler-closes.md)
 - [A year's audit log could not be searched](clients/audit-of-a-year-times-out.md)
 - [Searches of the audit log starved a center](clients/audit-searches-starve-a-center.md)
+- [A blackout made no sound](clients/blackout-makes-no-sound.md)
 - [A blackout raised no alarm](clients/blackout-raises-no-alarm.md)
 - [Buses of one name shared their alarms](clients/buses-of-one-name-share-their-alarms.md)
 - [Cautions counted the pieces of a bus](clients/cautions-count-the-pieces-of-a-bus.md)
@@ -121,6 +130,7 @@
 - [Leads on the clients](clients/client-leads.md)
 - [Closing a coupler cleared a low voltage](clients/closing-a-coupler-clears-a-low-voltage.md)
 - [A collapse after settling raised no alert](clients/collapse-after-settling-raises-no-alert.md)
+- [A confirmed acknowledgement never took effect](clients/confirmed-acknowledgement-never-takes-effect.md)
 - [The console buried the smallest margin](clients/console-buries-the-smallest-margin.md)
 - [The console called an unfinished approval done](clients/console-calls-an-unfinished-approval-done.md)
 - [The console dropped the banner of a refusal](clients/console-drops-the-refusal-banner.md)
@@ -136,16 +146,28 @@
 - [A DataFrame turned 1,104 into 1](clients/dataframe-reads-1104-as-1.md)
 - [A DataFrame with rows after its end was taken](clients/dataframe-rows-after-end.md)
 - [A DataFrame's text was not judged as a file's](clients/dataframe-skips-file-rules.md)
+- [The deadband held for only 64 outages](clients/deadband-holds-for-only-64-outages.md)
+- [The deadband was checked after one outage only](clients/deadband-looks-at-one-outage-only.md)
 - [A delayed registration puts an old model back](clients/delayed-registration-puts-an-old-model-back.md)
+- [A collapse during an absence read as secure](clients/estimate-without-a-solution-leaves-a-secure-list.md)
+- [An estimate's alarm ended while its tie's outage collapsed](clients/estimated-alarm-ends-while-the-tie-outage-collapses.md)
+- [An estimate's blackout reached no event or metric](clients/estimates-blackout-reaches-no-event-or-metric.md)
 - [A stream that broke before its first event lost outcomes](clients/event-stream-opens-without-an-id.md)
 - [The event stream went silent at a parted replica](clients/events-stall-at-parted-replica.md)
 - [An expired solution kept its figures at one replica](clients/expired-solution-keeps-figures-at-one-replica.md)
+- [A folded pocket hid its worst voltage](clients/folded-pocket-hides-its-worst-voltage.md)
+- [A first handover omitted earlier violations unmarked](clients/handover-after-an-upgrade-omits-earlier-violations.md)
+- [The handover counted sound hours as past a limit](clients/handover-counts-sound-hours-as-past-a-limit.md)
+- [The handover dropped an alarm's first notes](clients/handover-drops-confirmed-notes.md)
 - [A held-back call without a rank acted late](clients/held-back-call-without-a-rank-acts-late.md)
 - [An island inside a center got no caution](clients/island-inside-a-center-gets-no-caution.md)
 - [The key of a forgotten study got 503 for good](clients/key-of-a-forgotten-study-gets-503.md)
 - [A model within the limit on bytes took gigabytes](clients/large-model-takes-gigabytes.md)
+- [A late estimate's alarm returned by an older solution](clients/late-estimates-alarm-returns-by-an-older-solution.md)
 - [A late forecast replaced a newer one](clients/late-forecast-replaces-a-newer-one.md)
+- [A newer backup undid acknowledgements](clients/later-backup-undoes-acknowledgements.md)
 - [A long list of outages took gigabytes](clients/long-list-of-outages-in-a-study-exhausts-memory.md)
+- [A lost latest solution stopped the live list](clients/lost-latest-solution-stops-the-live-list.md)
 - [Too many violations hid the whole area](clients/many-violations-hide-the-whole-area.md)
 - [The metrics misled after a start](clients/metrics-mislead-after-a-start.md)
 - [A scrape of /metrics crashed the replica](clients/metrics-scrape-crashes-replica.md)
@@ -154,6 +176,8 @@
 - [New clients got 400 on failing over to a replica of 0.7.0](clients/new-clients-fail-over-to-an-old-replica.md)
 - [A new overload was standing after the rows had shifted](clients/new-overload-is-standing-after-rows-shift.md)
 - [A new violation between two scrapes raised no alert](clients/new-violation-between-two-scrapes-raises-no-alert.md)
+- [A note wrote its own lines in the command](clients/note-writes-its-own-lines-in-the-command.md)
+- [Notes on many alarms took gigabytes](clients/notes-on-many-alarms-take-gigabytes.md)
 - [One read exhausted the memory](clients/one-read-exhausts-memory.md)
 - [One command started over a hundred studies](clients/one-study-command-starts-hundreds.md)
 - [An outage's view was silent on its settled collapse](clients/outage-view-is-silent-on-its-settled-collapse.md)
@@ -168,18 +192,24 @@
 - [A case with an odd `bus` gave way to another in the same file](clients/python-client-registers-the-other-case.md)
 - [The Python client wrote out an unused full matrix](clients/python-client-spells-out-a-dense-matrix.md)
 - [The Python client wrote out every cell of a sparse matrix](clients/python-client-spells-out-unused-matrices.md)
+- [Python's events stopped at a label](clients/python-events-break-at-a-label.md)
 - [Python's history rounded large IDs](clients/python-history-rounds-large-ids.md)
 - [The Python client dropped a MAT file's fields](clients/python-mat-drops-fields.md)
 - [The Python client blamed the healthy centers](clients/python-wait-blames-the-healthy-centers.md)
 - [A rating of 0 cleared an overload](clients/rating-of-zero-clears-an-overload.md)
 - [The refusals of a cut-off center raised no alert](clients/refusals-of-a-cut-off-center-raise-no-alert.md)
 - [Readers of a long list of violations exhausted the memory](clients/readers-of-violations-exhaust-memory.md)
+- [A reload silenced the horn](clients/reload-silences-the-horn.md)
+- [A removed voltage limit passed for a return](clients/removed-voltage-limit-passes-for-a-return.md)
 - [Renaming a line cleared its overload](clients/renaming-a-line-clears-its-overload.md)
 - [A repeated try started a second study](clients/repeated-try-starts-a-second-study.md)
+- [A restart left an alarm that could not be acknowledged](clients/restart-leaves-an-alarm-that-cannot-be-acknowledged.md)
 - [A replica that restarted itself left a client waiting for ever](clients/restart-strands-a-connection.md)
+- [A returned alarm came back in silence](clients/returned-alarm-comes-back-in-silence.md)
 - [A solution was shown, and healthy siblings denied it](clients/shown-solution-denied-by-healthy-siblings.md)
 - [Six tabs of the console froze](clients/six-console-tabs-freeze.md)
 - [Slow readers of the audit log took gigabytes](clients/slow-readers-of-the-audit-log-exhaust-memory.md)
+- [A late solution raised again what its estimate had shown](clients/solution-raises-again-what-its-estimate-showed.md)
 - [A study's body of rows wedged a replica](clients/study-body-of-rows-wedges-a-replica.md)
 - [A study's clients missed a collapse once settled](clients/study-clients-miss-a-collapse-once-settled.md)
 - [A study did not say that an outage is not connected](clients/study-does-not-say-not-connected.md)

@@ -29,7 +29,8 @@
 
 ## Clients
 
-- [A book of alarms](clients/a-book-of-alarms.md): Where do latched alarms live, so that every replica has the same, and no snapshot waits for them?
+- [A book of alarms](clients/a-book-of-alarms.md): Where do latched alarms live, so that every replica has the same, and no snapshot waits for them? *Partly superseded.*
+- [A book that only caches](clients/a-book-that-only-caches.md): The book of alarms had its own replication, its own judge and its own idea of an element. What replaces them?
 - [Alarms, trends and the check against measurements](clients/alarms-and-measurements.md): How does a center learn what has changed, and whether its data fit, at no cost to a snapshot?
 - [Proxies, name servers and file limits around the HTTP service](clients/clients-in-a-real-control-center.md): What do proxies, slow name servers and a low limit on files ask of the HTTP service?
 - [Readers and writers at one port](clients/readers-and-writers-at-one-port.md): How is a submission kept ahead of 512 readers?

@@ -158,6 +158,13 @@ def test_an_alarm_that_has_returned_is_raised_again_only_from_beyond_the_deadban
         assert by_title(live(scene[2]))[title]["times_raised"] == times
 
 
+def test_noise_does_not_raise_an_alarm_that_was_clear_before_it_was_acknowledged_in_the_deadband(stage):
+    scene = stage(SHIRE, OUTAGES)
+    follow(scene, [(102, "unacknowledged"), (40, "returned"), (99, "returned")], homes, "South")
+    acknowledge(scene, "South")
+    follow(scene, [(101, "acknowledged")], homes, "South")
+
+
 def test_an_acknowledgement_covers_noise_that_came_while_it_was_typed(stage):
     scene = stage(SHIRE, OUTAGES)
     follow(scene, [(101, "unacknowledged"), (99, "returned"), (101, "unacknowledged")], barn)

@@ -2,6 +2,8 @@
 
 > Where do latched alarms live, so that every replica has the same, and no snapshot waits for them?
 
+**Partly superseded** by [A book that only caches](a-book-that-only-caches.md).
+
 ## The problem
 
 A shift on 0.8.0 showed that a comparison of two solutions is no alarm list. With 0.5% of noise in the loads, 9 of 12

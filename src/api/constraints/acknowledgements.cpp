@@ -157,6 +157,7 @@ void acknowledge(AlarmBook& book, const Acknowledgement& given) {
         (!alarm->has_acknowledged() || replaces(given, acknowledgement_of(book, *alarm)))) {
       *alarm->mutable_acknowledged() = cover.excess();
       alarm->set_acknowledgement(given.id());
+      alarm->clear_has_been_clear();  // If it still is, it ends. Otherwise the noise that follows has been seen.
     }
   }
   book.set_clock_us(std::max(book.clock_us(), given.place_us()));
