@@ -1074,18 +1074,26 @@
 - [A study that corrected a refused snapshot failed as unbalanced](studies/correction-study-fails-as-unbalanced.md)
 - [A forecast that every replica had dropped gave no reason](studies/dropped-forecast-has-no-reason.md)
 - [The ends of studies are never removed](studies/ends-of-studies-are-never-removed.md)
+- [An estimate dropped the absent owner's worst tie outages](studies/estimate-drops-the-worst-tie-outages.md)
+- [An estimate named 20 MW as the worst loss of load, and left out 610 MW](studies/estimate-hides-the-largest-loss-of-load.md)
+- [An estimate settled outages without the absent center's schemes](studies/estimate-ignores-the-absent-centers-scheme.md)
+- [A replica that had missed solutions estimated with an outdated equivalent](studies/estimate-takes-an-outdated-equivalent.md)
 - [Estimates of pockets were off, with nothing changed](studies/estimates-of-pockets-were-off.md)
 - [Estimates leaned on what a stand-in cannot know](studies/estimates-that-lean-on-a-stand-in.md)
 - [A unit's factor ignored its capability curve](studies/factor-ignores-the-capability-curve.md)
 - [Lines were listed as transformers](studies/factors-misname-transformers.md)
+- [Among over 16 centers, the first replicas took all estimates with them](studies/first-replicas-take-the-estimates-with-them.md)
 - [A forecast changed another load in a new model](studies/forecast-changes-the-wrong-load-in-a-new-model.md)
 - [A forecast for an idle node is ignored](studies/forecast-for-an-idle-node-is-ignored.md): If a UCTE node draws 0 MW in the snapshot, a forecast of its load is confirmed and has no effect.
 - [A forecast without rows counted as one](studies/forecast-without-rows-counts-as-a-forecast.md)
 - [A study with another was judged without that one's changes](studies/joint-study-is-judged-without-its-layers.md)
 - [Neighbours' studies pushed out a center's own](studies/neighbours-studies-push-out-a-centers-own.md)
 - [New clients sent an unknown field](studies/new-clients-send-an-unknown-field.md)
+- [A center that failed just after the activation left the others without estimates](studies/no-estimate-after-the-activation.md)
 - [A forecast was read by a later model](studies/old-forecast-takes-a-later-model.md)
 - [Sound studies failed beside a neighbour on 0.7.0](studies/old-neighbour-gets-sound-studies-refused.md)
+- [An estimate stayed pending after its snapshot was published](studies/overtaken-estimate-stays-pending.md)
+- [After a batch of studies, an estimate left out every healthy neighbour](studies/own-studies-get-healthy-centers-estimated.md)
 - [A minority's partial cuts made studies late](studies/partial-cuts-make-studies-late.md)
 - [A plan that set off a scheme was called a cure](studies/plan-sets-off-a-scheme.md)
 - [Python's relief left out why the plan stopped](studies/python-relief-hides-the-setback.md)
@@ -1095,6 +1103,7 @@
 - [A plan shed a dispatchable load](studies/relief-sheds-a-dispatchable-load.md)
 - [A plan never moved the setpoint of a plant at a reactive limit](studies/relief-skips-a-plant-at-its-reactive-limit.md)
 - [A forecast's own second try was called overtaken](studies/repeated-forecast-is-called-overtaken.md)
+- [After a restart, a lone submission got an estimate without every other center](studies/restart-gives-a-lone-submitter-an-estimate.md)
 - [One shared study had other results at other centers](studies/shared-study-differs-between-centers.md)
 - [A forecast that 0.8.0 had confirmed failed every look-ahead](studies/stored-forecast-fails-studies-after-the-activation.md)
 - [A study credited its changes with what an amendment did](studies/study-after-an-amendment-clears-violations.md)

@@ -185,6 +185,7 @@
 - [A study is a job](snapshots/a-study-is-a-job.md): How does a solve that is never published run beside the live ones?
 - [An estimate, whatever troubles a member](snapshots/an-estimate-whatever-troubles-a-member.md): When does an estimate start, whom does it do without, and why does a lone submitter still start the deadline?
 - [Between the base case and the outages](snapshots/between-the-base-case-and-the-outages.md): Who reduces the boundary system, on how many threads, and how do large equivalents travel?
+- [Doubt marks an estimate's findings](snapshots/doubt-marks-findings.md): What should an estimate show of an outage that it does not trust?
 - [Factors across borders](snapshots/factors-across-borders.md): How does each center get the derivatives of one center's flow by its own controls, while every model stays at home?
 - [Fifty and a hundred centers](snapshots/fifty-and-a-hundred-centers.md): What sets the time with many centers on small machines?
 - [Keeping bulk off the critical path](snapshots/keeping-bulk-off-the-critical-path.md): Which bytes and hops need nobody wait for?
@@ -197,6 +198,7 @@
 - [Replicas that are up but cannot work](snapshots/replicas-that-answer-but-cannot-work.md): What does a starting or half cut-off replica cost?
 - [Sharing a study](snapshots/sharing-a-study.md): How does each neighbour get its own results of a study, and add its own changes, while all changes stay at home?
 - [Standing in for an absent center](snapshots/standing-in-for-an-absent-center.md): What answers at the ties of a center that an advisory study does without?
+- [The equivalent is part of the solution](snapshots/the-equivalent-is-part-of-the-solution.md): Where does an estimate find the absent center's equivalent?
 - [What a failed replica cost](snapshots/what-a-failed-replica-cost.md): Why did one pause cost seconds on real machines, and not in the simulator?
 - [Where a refusal points](snapshots/where-a-refusal-points.md): How does a center find its one mistyped reading, with nothing crossing?
 - [Who is missing at the deadline](snapshots/who-is-missing-at-the-deadline.md): How does a refusal name exactly the centers at fault?

@@ -205,19 +205,20 @@ void Participant::load_solutions(const Duty& join, const Task& done) {
   const peer::Published spanning = is_bound && asked_->solution() != 0
                                        ? context_.outcome_of(SnapshotId{asked_->solution()}).published()
                                        : peer::Published();
-  // One of the two has yet to hear of a solution.
-  if (is_bound ? spanning.snapshot() != asked_->solution()
-               : is_automatic(*asked_) && asked_->snapshot() <= context_.last_published().snapshot()) {
-    excuse(join, Lack::out_of_reach);
-    return;
-  }
   const peer::Published latest = context_.last_published();
-  if (asked_->is_advisory() && latest.snapshot() != asked_->latest()) {
-    // A sibling may have heard of it. If this replica is ahead, the conductor must begin again.
-    if (latest.snapshot() > asked_->latest() && !has_ended()) {
+  // A solution has come since the attempt began, and only a new one can take that into account.
+  if ((asked_->is_advisory() && latest.snapshot() > asked_->latest()) ||
+      (is_automatic(*asked_) && latest.snapshot() >= asked_->snapshot())) {
+    if (!has_ended()) {
       refuse_to_join(host_, join, peer::STUDY_FAILURE_BUSY);
     }
     end();
+    return;
+  }
+  // This replica has yet to hear of one.
+  if ((is_bound && spanning.snapshot() != asked_->solution()) ||
+      (asked_->is_advisory() && latest.snapshot() < asked_->latest())) {
+    excuse(join, Lack::out_of_reach);
     return;
   }
   const auto take = [this, done](std::shared_ptr<const LastSolution> solution) {

@@ -221,6 +221,27 @@ TEST(Advisory, DoesWithoutNoCenterWhoseLimitTheUsersStudiesHaveReached) {
   EXPECT_THAT(estimate.order->absent(), ElementsAre(raw(third)));
 }
 
+TEST(Advisory, EndsWhenItsSnapshotIsPublishedBeforeAllHaveJoined) {
+  StudiedFederation federation;
+  bool has_begun = false;
+  federation.peers().drop_if([&](ReplicaId from, ReplicaId to, const wire::PeerEnvelope& envelope) {
+    const bool is_join = from.center != to.center && envelope.round().request().study().has_join();
+    has_begun = has_begun || is_join;
+    return is_join;
+  });
+  submit_without(federation, 2, third);
+  ASSERT_TRUE(federation.world().run_until([&] { return has_begun; }, 8s));
+  federation.submit(2, third);
+  ASSERT_TRUE(federation.outcome(2).has_published());
+  federation.world().run_for(200ms);
+  federation.peers().drop_if({});
+  federation.world().run_for(10s);
+  const std::vector<Study> all = federation.at(asker).newest_first();
+  ASSERT_EQ(all.size(), 1);
+  ASSERT_TRUE(all.front().outcome);
+  EXPECT_EQ(all.front().outcome->failure(), peer::STUDY_FAILURE_LATE);
+}
+
 TEST(Advisory, DoesWithoutACenterWhoseReplicasHaveLostEachOther) {
   StudiedFederation federation;
   federation.set_advisories(asker, true);
