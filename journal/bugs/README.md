@@ -197,8 +197,8 @@
 - [The Python client dropped a MAT file's fields](clients/python-mat-drops-fields.md)
 - [The Python client blamed the healthy centers](clients/python-wait-blames-the-healthy-centers.md)
 - [A rating of 0 cleared an overload](clients/rating-of-zero-clears-an-overload.md)
-- [The refusals of a cut-off center raised no alert](clients/refusals-of-a-cut-off-center-raise-no-alert.md)
 - [Readers of a long list of violations exhausted the memory](clients/readers-of-violations-exhaust-memory.md)
+- [The refusals of a cut-off center raised no alert](clients/refusals-of-a-cut-off-center-raise-no-alert.md)
 - [A reload silenced the horn](clients/reload-silences-the-horn.md)
 - [A removed voltage limit passed for a return](clients/removed-voltage-limit-passes-for-a-return.md)
 - [Renaming a line cleared its overload](clients/renaming-a-line-clears-its-overload.md)
@@ -630,6 +630,7 @@
 - [A watched pocket kept the first file's voltage](files/watched-pocket-keeps-its-first-voltage.md)
 - [A pocket was dark in a whole import](files/whole-import-leaves-a-pocket-dark.md)
 - [Other gaps in an SV still invent the flow to a non-member](files/wider-gap-in-an-sv-invents-a-flow.md)
+- [A line of almost no impedance got every solved export refused](files/zero-impedance-line-gets-every-export-refused.md)
 
 ## Hard outages
 

@@ -157,3 +157,20 @@ def test_a_ring_that_a_non_member_feeds_at_both_ends_loses_nothing_when_it_opens
         area = replica.get("/v1/solutions/1/area")
     key = next(row["key"] for row in area["contingencies"] if row["id"].startswith("L-2-3"))
     promised(not [row for row in area["losses"] if row["contingency"] == key], "one town goes dark")
+
+
+def test_a_line_whose_ends_a_solver_has_merged_spoils_no_ties_flow(read):
+    """Bus 3 and bus 4 have one voltage, though the load's 200 MW pass between them."""
+    lag = math.asin(0.2) * 180 / math.pi
+    loss_mvar = 1000 * (1 - math.cos(math.radians(lag)))
+    case = network(
+        bus=[
+            "ibus=1 baskv=230 ide=3",
+            f"ibus=2 baskv=230 va={-lag}",
+            *(f"ibus={bus} baskv=230 area=2 va={-2 * lag}" for bus in (3, 4)),
+        ],
+        load=[f"ibus=2 ql={-2 * loss_mvar}", f"ibus=4 pl=200 ql={-loss_mvar}"],
+        generator=["ibus=1 pg=200 pt=600 pb=0"],
+        acline=["ibus=1 jbus=2 xpu=0.1", "ibus=2 jbus=3 xpu=0.1", "ibus=3 jbus=4 xpu=0.00009"],
+    )
+    assert not read(raw(case), own=True, area=1).lists("holds no solution", "L-2-3-1")

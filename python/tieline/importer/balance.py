@@ -17,6 +17,8 @@ TOLERANCE_MVA, TOLERANCE_OF_LOAD = 2.0, 0.01
 """The second is of the whole network's load, and counts if that is less."""
 ROUNDING_PU = 1e-4
 """Of a stored voltage. Across a short branch it makes a large flow."""
+JUMPER_PU = 1e-3
+"""Across a shorter branch the voltages hardly tell the flow: they are rounded, or a solver has merged its ends."""
 TOLERANCE_OF_MW, TOLERANCE_OF_MVAR = 0.03, 0.15
 """Of the MVA that pass through a bus. A smaller mismatch is listed, but changes those by only a few percent."""
 IDLE_MW = 0.1
@@ -62,7 +64,8 @@ def _into_branches(model: Model, voltage: Any) -> tuple[Any, Any, Any, Any]:
     impedance = (rows.r_pu * factor["r"] + 1j * rows.x_pu * factor["x"]).to_numpy()
     is_on = model["bus"].status.to_numpy(bool)
     closed = rows.status.to_numpy(bool) & is_on[one] & (is_on[other] | (other == NONE))
-    blind = closed & ((other == NONE) | (impedance == 0) | unsure[one] | unsure[other])
+    is_merged = (impedance == 0) | ((np.abs(impedance) <= JUMPER_PU) & (voltage[one] == voltage[other]))
+    blind = closed & ((other == NONE) | is_merged | unsure[one] | unsure[other])
     unsure[one[blind]] = unsure[other[blind & (other != NONE)]] = True
     live = closed & ~blind
     series = np.divide(1, impedance, out=np.zeros_like(impedance), where=live)

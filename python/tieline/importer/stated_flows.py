@@ -8,7 +8,7 @@ import numpy as np
 from scipy.sparse import coo_array, identity
 from scipy.sparse.linalg import spsolve
 
-from tieline.importer.balance import consumed, ratios_and_factors
+from tieline.importer.balance import JUMPER_PU, consumed, ratios_and_factors
 from tieline.importer.graph import components, joined_by
 from tieline.importer.model import BASE_MVA, NONE, Model
 from tieline.importer.stated_voltages import are_unsolved
@@ -16,8 +16,6 @@ from tieline.importer.stated_voltages import are_unsolved
 LEAST_IMPEDANCE_PU = 1e-7j
 LEAK_PU = 1e-9
 """To earth, so that a node that nothing feeds has a voltage too."""
-JUMPER_PU = 1e-3
-"""Across a shorter branch the voltages hardly tell the flow: they are rounded, or a solver has merged its ends."""
 
 
 def _are_unstated(model: Model, merged: Any, branch_ends: Any) -> Any:
