@@ -115,6 +115,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"BatchAnswer.weak", outages},
       {"BatchAnswer.dips", outages},
       {"OutageResult.overloaded_ties", ties},
+      {"OutageResult.lost_ties", halves},
       {"UsedAnswer.outages", outages},
       {"Manifest.outages", stages * (outages + halves)},  // An estimate adds an absent owner's ties.
       {"Manifest.used", stages * outages},
@@ -143,6 +144,7 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"StudyBase.changed", 2},
       {"StudyBase.delegates", centers},
       {"StudyDoubts.astray", stages * centers * outages},
+      {"StudyDoubts.astray_once_settled", centers * (outages + halves)},
       {"StudyDoubts.stages", stages * centers * outages},
       {"StudyInputs.areas", centers},
       {"StudyInputs.forecasts_given_at_us", centers},
