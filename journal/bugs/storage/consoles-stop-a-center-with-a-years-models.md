@@ -13,7 +13,7 @@ A majority is still asked each time, so the answer is as fresh as before. Submis
 The plan also had waiting readers share one poll, and keep their places in the queue until they end. Neither was built: a poll is now three short messages, and with places held, the readers
 of a replica whose siblings are slow would wait for each other's round trips.
 
-**Result.** Beside those consoles the protocol thread takes 11% of a core, and 6% with five models. A fifth of the 11% wrote the versions' digits byte by byte, which is now done at once.
+**Result.** Beside those consoles the protocol thread takes 8% of a core, and 6% with five models. It was 11% while the versions were written byte by byte.
 
 **Cost.** The message between siblings changes. A status still lists every model's version, 28 kB after a year.
 
