@@ -132,7 +132,7 @@ void TappedRun::relieve() {
   for (std::int32_t branch = 0; branch < 4; ++branch) {
     order.set_changes(
         grid::write_snapshot({{{grid::Field::branch_rate_c, branch, 0.1}}}, model, grid::Coverage::study));
-    order.mutable_relieve()->set_position(branch);
+    order.mutable_relieve()->set_element(std::to_string(model.branches[branch].element));
     expect_done(odd_one, order);
   }
   EXPECT_GT(federation_.counted("plan_tried"), 0);
@@ -156,7 +156,7 @@ void TappedRun::look_ahead_and_advise() {
       snapshot.readings.push_back({grid::Field::branch_p_measured, row, 20});
     }
   };
-  // The first center restarts before it has saved the last equivalent, and must fetch it from another.
+  // The first center forgets the equivalent. Unless it is one of the keepers, it must fetch that from another.
   submit_everywhere();
   EXPECT_TRUE(federation_.outcome(snapshot_).has_published());
   federation_.each_replica_of(CenterId{1}, &Machine::restart);

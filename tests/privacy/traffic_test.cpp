@@ -98,7 +98,7 @@ TEST(Traffic, HoldsNoMarkOfADeviceThatMoves) {
 }
 
 TEST(Traffic, HoldsNoMarkOfAStudy) {
-  MarkedStudy study(buses);
+  MarkedStudy study(2 * buses, 0, 24, 6);  // So many that the first center keeps no equivalent of the absent one.
   study.add_dc_lines();
   TappedRun run(study, 1);
   run.publish();
