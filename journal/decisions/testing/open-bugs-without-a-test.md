@@ -25,6 +25,7 @@ The README lists these.
 | `pause-adds-over-a-fifth`, `large-studies-pass-the-cycle`, `relief-and-live-list-miss-their-times`, `estimate-comes-late` | They are times on real machines, and a timed test cannot pass on all |
 | `hundred-slows-in-its-last-snapshots`, `one-seal-comes-late`, `near-hub-as-combiner-delays-refusals`, `snapshots-slower-beside-reliefs`, `two-estimates-went-missing` | Each was seen once or twice, and did not repeat |
 | `relief-search-stops-short` | It showed in 3 of 2,300 random reliefs, whose seeds were not kept. The plan now says that its search ended |
+| `memory-of-many-ties-is-barely-bounded` | Searches now take turns for memory, but the run that took 35.8 GB has not been repeated |
 | `old-solution-gains-a-caution` | It needs a solution of 0.8.0 that is read across that release's activation |
 | `expired-detail-lingers-in-memory` | It lasts for at most 10 s, and the detail that is served is right. No test was tried |
 
@@ -41,6 +42,6 @@ The README lists these.
 
 ## What the simulator's tests change
 
-`own-studies-get-healthy-centers-estimated` and `doomed-studies-lock-out-the-estimate` did not show with three simulated replicas, perhaps because studies then spread over a center's replicas.
-Their tests have one replica for each center, and the real scenes with three were still broken. The tests of refusals by a minority shorten the deadline in place of lengthening the base case.
-That of the one-way cut has eight members and a feed that is 1.5 s late, and shows the needless estimates, but not what they cost.
+`doomed-studies-lock-out-the-estimate` did not show with three simulated replicas, perhaps because studies then spread over a center's replicas.
+Its test has one replica for each center, and the real scene with three was still broken. The tests of refusals by a minority shorten the deadline in place of lengthening the base case.
+That of the one-way cut has eight members and a feed that is 2 s late, and shows the needless estimates, but not what they cost.
