@@ -151,6 +151,7 @@
 - [A delayed registration puts an old model back](clients/delayed-registration-puts-an-old-model-back.md)
 - [A collapse during an absence read as secure](clients/estimate-without-a-solution-leaves-a-secure-list.md)
 - [An estimate's alarm ended while its tie's outage collapsed](clients/estimated-alarm-ends-while-the-tie-outage-collapses.md)
+- [An estimate's alarm returned by the solution before it](clients/estimates-alarm-returns-by-the-solution-before-it.md)
 - [An estimate's blackout reached no event or metric](clients/estimates-blackout-reaches-no-event-or-metric.md)
 - [A stream that broke before its first event lost outcomes](clients/event-stream-opens-without-an-id.md)
 - [The event stream went silent at a parted replica](clients/events-stall-at-parted-replica.md)
@@ -206,6 +207,7 @@
 - [A restart left an alarm that could not be acknowledged](clients/restart-leaves-an-alarm-that-cannot-be-acknowledged.md)
 - [A replica that restarted itself left a client waiting for ever](clients/restart-strands-a-connection.md)
 - [A returned alarm came back in silence](clients/returned-alarm-comes-back-in-silence.md)
+- [A reused ID passed an acknowledgement to another line](clients/reused-id-passes-an-acknowledgement-to-another-line.md)
 - [A solution was shown, and healthy siblings denied it](clients/shown-solution-denied-by-healthy-siblings.md)
 - [Six tabs of the console froze](clients/six-console-tabs-freeze.md)
 - [Slow readers of the audit log took gigabytes](clients/slow-readers-of-the-audit-log-exhaust-memory.md)
@@ -221,7 +223,9 @@
 - [A trend joined two different lines](clients/trend-joins-two-different-lines.md)
 - [The trend of a retired line was not found](clients/trend-of-retired-equipment-is-not-found.md)
 - [Two first writes without a rank were both confirmed](clients/two-first-writes-without-a-rank-both-confirm.md)
+- [A turned line lost its acknowledgement](clients/turned-line-loses-its-acknowledgement.md)
 - [`until` skipped solutions that were measured out of order](clients/until-skips-solutions-measured-out-of-order.md)
+- [The upgrade acknowledged what a late estimate had raised](clients/upgrade-acknowledges-what-a-late-estimate-raised.md)
 - [A center's vanished load gave its neighbours no caution](clients/vanished-load-gives-neighbours-no-caution.md)
 - [A parted replica called a published snapshot pending](clients/wait-stays-pending-at-parted-replica.md)
 - [Waiting reads leaked at a stop](clients/waiting-reads-leak-at-a-stop.md)

@@ -198,6 +198,31 @@ def test_a_line_does_not_inherit_the_alarm_of_a_retired_one_beside_it(stage):
     assert scene[2].get("/v1/solutions/2/constraints")["constraints"][0]["id"] == large["id"]
 
 
+@pytest.mark.parametrize("twins", [1, 2])
+def test_a_line_keeps_its_acknowledgement_when_a_model_writes_it_from_its_other_end(stage, twins):
+    lines = [Line(x=0.01), *[Line(2, 3, x=0.02, rate_c=40)] * twins]
+    scene = stage(Network([Bus(1, REFERENCE), Bus(2), Bus(2, pd=110)], lines=lines), [])
+    scene.publish()
+    ids = acknowledge_all(scene[2], note="Known")["acknowledged"]
+    scene.revise(2, lambda model: model.replace("\t2\t3\t0\t0.02", "\t3\t2\t0\t0.02"))
+    scene.publish()
+    rows = live(scene[2])["constraints"]
+    assert (len(ids), {row["id"]: row["note"] for row in rows}) == (twins, dict.fromkeys(ids, "Known"))
+
+
+def test_a_new_line_does_not_get_the_id_of_one_that_an_earlier_model_had_in_its_place(stage):
+    lines = [Line(x=0.01), Line(2, 3, x=0.01), Line(2, 3, x=0.02, rate_c=60)]
+    scene = stage(Network([Bus(1, REFERENCE), Bus(2), Bus(2, pd=210)], lines=lines), [])
+    scene.publish()
+    old = only_violated(scene)
+    scene.revise(2, lambda model: re.sub(r"(?m)^\s*(2\s+3\s+0\s+0\.02\s.*|3;)\n", "", model))
+    scene.publish()
+    scene.revise(2, lambda model: model.replace("\t3;", "\t9;").replace("\t0.02\t", "\t0.01\t"))
+    scene.publish()
+    new = only_violated(scene)
+    assert (new["element"], new["id"] == old["id"]) == (9, False)
+
+
 def test_an_alarm_follows_its_bus_by_name_when_the_numbers_change(stage):
     buses = [Bus(1, REFERENCE), Bus(2), Bus(2, vmin=0.95), Bus(2, vmin=0.95)]
     scene = stage(Network(buses, lines=[Line(x=0.01), Line(2, 3, x=0.5), Line(2, 4, x=0.5)]), [])

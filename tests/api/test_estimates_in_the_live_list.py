@@ -121,6 +121,13 @@ def test_the_alarm_of_a_late_estimate_awaits_a_later_solution(shire):
     follow(shire, [(50, None)])
 
 
+def test_the_alarm_of_an_estimate_that_was_measured_before_the_latest_solution_awaits_the_next(shire):
+    shire.began = datetime.fromisoformat(live(shire[2])["measured_at"]) - timedelta(seconds=1)
+    submit(shire, 2, barn(150))
+    wait_until(lambda: alarm_of(shire), "it has raised an alarm")
+    assert state_of(shire, "Lane") == ("unacknowledged", "not_solved_since")
+
+
 def test_an_acknowledgement_does_not_cover_what_a_late_estimate_has_raised_since(shire):
     seen = estimate_late(shire, barn(180))
     assert acknowledge(shire, study=seen["study"]).status == 409

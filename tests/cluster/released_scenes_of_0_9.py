@@ -6,14 +6,16 @@ PYTHONPATH=.:python:tests/support python3 tests/cluster/released_scenes_of_0_9.p
 import json
 import sys
 import tempfile
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
-from constraining import OUTAGES, SHIRE, acknowledge, acknowledge_all, estimate, handover, live, lose_the_far_center
+from constraining import OUTAGES, SHIRE, acknowledge, acknowledge_all, handover, live, lose_the_far_center
 from released_data import keep
 from released_scenes import KEPT, SCENES, running
 from scene import Scene, write_study
 
 from harness.federation import Program
+from harness.replica import wait_until
 
 SHOPS = range(120)
 WITH_SHOPS = SHIRE | {
@@ -22,6 +24,14 @@ WITH_SHOPS = SHIRE | {
 }
 OUTAGES_WITH_A_SPUR = [*OUTAGES, "Both,branch,South", "Both,branch,Cable 0"]
 STANDING = {2: ["load,1,p,150"]}
+
+
+def estimate(scene, snapshot, measured_at, rating_mva):
+    """It raises the tie's alarm, also if it is late."""
+    scene.last, raised = snapshot, live(scene[2])["alarms"]["raised"]
+    for center, rows in ((1, []), (2, [*STANDING[2], f"branch,Tie 3,rate_a,{rating_mva}"])):
+        scene.submit(center, rows, measured_at.isoformat().replace("+00:00", "Z"))
+    wait_until(lambda: live(scene[2])["alarms"]["raised"] > raised, "the list has taken the estimate")
 
 
 def shift(program, work, ends_in_an_estimate):
@@ -37,7 +47,10 @@ def shift(program, work, ends_in_an_estimate):
         scene.publish(STANDING)
         if ends_in_an_estimate:
             lose_the_far_center(scene)
-            estimate(scene, {2: [*STANDING[2], "branch,Tie 3,rate_a,5"]})
+            began = datetime.now(UTC)
+            estimate(scene, 5, began + timedelta(milliseconds=1), rating_mva=9.8)
+            assert acknowledge(scene, "Tie 3", note="Only just over").status == 200
+            estimate(scene, 4, began, rating_mva=5)
         (work / "answers.txt").write_text(json.dumps({"live": live(scene[2]), "handover": handover(scene[2])}))
 
 

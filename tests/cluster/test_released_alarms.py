@@ -22,7 +22,7 @@ def test_a_shift_goes_on_where_the_release_left_it(program, tmp_path, name):
     then = json.loads((released / "answers.txt").read_text())
     with federation_on(program, released, tmp_path / "fed", "--replicas", 1).running() as federation:
         scene = Scene(federation)
-        scene.last = 4
+        scene.last = 5
         for _ in ("converted", "read again"):
             answer = live(scene[2])
             assert (alarms_in(answer), handover(scene[2])) == (alarms_in(then["live"]), then["handover"])

@@ -74,7 +74,10 @@ class Taking {
       note_violation(alarm, *row);
     }
     if (row && source_.has_study() && !is_overtaken_ && (!is_clear(alarm, *row) || std::isnan(row->base.value))) {
-      *alarm.mutable_estimated() = mark_of(std::max(alarm.estimated(), source_, is_older));
+      AlarmSource& newest = *alarm.mutable_estimated();
+      newest.set_snapshot(std::max(newest.snapshot(), source_.snapshot()));
+      newest.set_measured_at_us(std::max(newest.measured_at_us(), source_.measured_at_us()));
+      newest.set_turn(source_.turn());
       alarm.set_is_clear(false);
     }
     if (!source_.was_newest()) {
@@ -252,7 +255,8 @@ bool is_older(const AlarmSource& first, const AlarmSource& second) {
 }
 
 bool is_as_new(const AlarmSource& source, const AlarmSource& other) {
-  return source.snapshot() >= other.snapshot() || source.measured_at_us() > other.measured_at_us();
+  return source.snapshot() >= other.snapshot() ||
+         (source.measured_at_us() > other.measured_at_us() && source.turn() > other.turn());
 }
 
 bool has_taken(const AlarmBook& book, const AlarmSource& source) {

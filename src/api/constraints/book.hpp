@@ -38,7 +38,7 @@ const center::Acknowledgement& acknowledgement_of(const AlarmBook& book, const c
 AlarmSource mark_of(const AlarmSource& source);
 /// By the time of measurement, since a stray ID may be refused and estimated too.
 bool is_older(const AlarmSource& first, const AlarmSource& second);
-/// By its ID or its time, since either may be wrong in the other.
+/// By its ID. Since the other's may be a stray one, also if it was both measured and taken later.
 bool is_as_new(const AlarmSource& source, const AlarmSource& other);
 /// Lately, and unless it could not be read.
 bool has_taken(const AlarmBook& book, const AlarmSource& source);

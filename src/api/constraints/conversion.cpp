@@ -127,7 +127,12 @@ class Conversion {
 
   [[nodiscard]] bool is_covered(const Alarm& alarm, const Acknowledgement& given) const {
     const AlarmSource* list = list_of(given);
-    return list != nullptr && list->turn() >= alarm.raised_in_turn();
+    // A late source raised alarms under the turn that was shown.
+    const auto& recent = book_.recent();
+    const auto newest = std::find_if(recent.rbegin(), recent.rend(), [&](const AlarmSource& source) {
+      return &source == list || (source.snapshot() == alarm.raised_snapshot() && source.raised() > 0);
+    });
+    return list != nullptr && &*newest == list && list->turn() >= alarm.raised_in_turn();
   }
 
   Acknowledgement& find(const Acknowledgement& given) {

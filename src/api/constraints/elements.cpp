@@ -6,7 +6,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
+#include <map>
 
 #include "grid/model/counterparts.hpp"
 #include "grid/model/equipment.hpp"
@@ -105,6 +107,40 @@ std::string end_of(const grid::Grid& model, grid::BusIndex node) {
   return word.empty() ? std::to_string(model.buses[node].number) : std::string(word);
 }
 
+bool is_unnamed_line(const grid::Grid& model, std::int32_t position) {
+  return position < std::ssize(model.branches) && identifier_at(model, Table::branch, position).empty();
+}
+
+/// A flow's direction is nothing to an alarm. So a line that has no counterpart also passes its ID to one between the
+/// same buses, if each is the only one there, or both have one number and size.
+void pass_on_between_buses(const grid::Grid& earlier, const ElementIds& earlier_ids, const grid::Grid& model,
+                           grid::Counterparts& counterparts, std::vector<std::optional<ConstraintId>>& passed_on) {
+  std::map<std::pair<std::int32_t, std::int32_t>, std::array<std::vector<std::int32_t>, 2>> by_ends;
+  for (std::int32_t position = 0; position < std::ssize(earlier.branches); ++position) {
+    const auto from = counterparts.find(Table::bus, earlier.branches[position].from);
+    const auto to = counterparts.find(Table::bus, earlier.branches[position].to);
+    if (from && to) {
+      by_ends[std::minmax(*from, *to)].front().push_back(position);
+    }
+  }
+  for (std::int32_t position = 0; position < std::ssize(model.branches); ++position) {
+    by_ends[std::minmax(model.branches[position].from, model.branches[position].to)].back().push_back(position);
+  }
+  for (const auto& [ends, lines] : by_ends) {
+    const bool is_alone = lines.front().size() == 1 && lines.back().size() == 1;
+    for (const std::int32_t before : lines.front()) {
+      const auto heir = std::ranges::find_if(lines.back(), [&](std::int32_t now) {
+        return !passed_on[now] && is_unnamed_line(model, now) &&
+               (is_alone || (earlier.branches[before].element == model.branches[now].element &&
+                             earlier.branches[before].circuit.x_pu == model.branches[now].circuit.x_pu));
+      });
+      if (heir != lines.back().end() && !counterparts.find(Table::branch, before)) {
+        passed_on[*heir] = earlier_ids.branches[before];
+      }
+    }
+  }
+}
+
 }  // namespace
 
 ElementIds::ElementIds(const grid::Grid& model, const center::InheritedIds& inherited) {
@@ -149,10 +185,15 @@ center::InheritedIds inherit_ids(const grid::Grid& earlier, const ElementIds& ea
         passed_on[*heir] = before[position];
       }
     }
+    if (table == Table::branch) {
+      pass_on_between_buses(earlier, earlier_ids, model, counterparts, passed_on);
+    }
     const absl::flat_hash_set<ConstraintId> taken(before.begin(), before.end());
     for (std::int32_t position = 0; position < std::ssize(passed_on); ++position) {
       const ConstraintId own = made.at({table, position});
-      const ConstraintId fresh = taken.contains(own) ? ConstraintId{hash_of(id_text(own).append(salt))} : own;
+      // Another line may have had its place in a model that comes back.
+      const bool may_be_taken = taken.contains(own) || (table == Table::branch && is_unnamed_line(model, position));
+      const ConstraintId fresh = may_be_taken ? ConstraintId{hash_of(id_text(own).append(salt))} : own;
       if (const ConstraintId id = passed_on[position].value_or(fresh); id != own) {
         positions.Add(position);
         ids.Add(raw(id));
