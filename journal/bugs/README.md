@@ -968,7 +968,7 @@
 - [With a year's models, consoles stopped a center](storage/consoles-stop-a-center-with-a-years-models.md)
 - [A damaged header took two gigabytes](storage/damaged-blob-header-takes-two-gigabytes.md)
 - [A damaged row stopped a running replica](storage/damaged-row-stops-a-running-replica.md)
-- [A dead replica's excuse never ended](storage/dead-replicas-excuse-never-ends.md)
+- [A dead replica's excuse never ends](storage/dead-replicas-excuse-never-ends.md)
 - [A disk that had room again still deferred its history](storage/disk-with-room-still-defers-its-history.md)
 - [An emptied replica copied the ledger of a stray](storage/emptied-replica-copies-a-strays-ledger.md)
 - [Expired detail was called lost while siblings started](storage/expired-detail-is-called-lost.md)
@@ -1003,6 +1003,7 @@
 - [A read-only disk passed for healthy](storage/read-only-disk-passes-for-healthy.md)
 - [Refusals alone used up the reserve of a full disk](storage/refusals-use-up-the-reserve-of-a-full-disk.md)
 - [A model that got 507 kept full replicas from starting](storage/refused-model-keeps-full-replicas-from-starting.md)
+- [A relieved writer confirmed by an excuse that had been withdrawn](storage/relieved-writer-confirms-by-a-withdrawn-excuse.md)
 - [Retention could not free a full disk](storage/retention-cannot-free-a-full-disk.md)
 - [Two retention limits erased solutions that fitted both](storage/retention-erases-solutions-that-fit.md)
 - [A file that came back rested on one healthy disk](storage/returned-file-rests-on-one-healthy-disk.md)

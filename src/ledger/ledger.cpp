@@ -199,11 +199,6 @@ class Replica final : public Ledger {
   [[nodiscard]] const peer::Absence& declared(ReplicaId replica) const override {
     return context_.log.declared(replica).absence();
   }
-  [[nodiscard]] bool is_excused(ReplicaId replica) const override {
-    return std::ranges::any_of(context_.membership.replicas_of(replica.center), [&](ReplicaId writer) {
-      return !declared(writer).is_relieved() && std::ranges::count(declared(writer).excused(), replica.index) > 0;
-    });
-  }
   [[nodiscard]] bool caught_up_once(ReplicaId replica) const override {
     return context_.log.declared(replica).caught_up_once();
   }

@@ -103,7 +103,7 @@ class Ledger {
   /// for it can still decide it.
   virtual void propose(peer::Record record, Instant until) = 0;
   void propose(peer::Record record) { propose(std::move(record), Instant::max()); }
-  /// Proposes its `excused`, `recovers` and `relieves`, unless it is not enrolled or its last declaration still waits.
+  /// Proposes this replica's `excused` and `recovers`, unless it is not enrolled or its last declaration still waits.
   virtual void declare(peer::Absence absence) = 0;
   /// An operator accepts the loss of what only this center's absent replicas know. A cold start then goes on without.
   virtual void override_wait() = 0;
@@ -171,8 +171,6 @@ class Ledger {
   [[nodiscard]] virtual std::optional<Entry> latest_published() const = 0;
   /// A replica's last declaration that was decided.
   [[nodiscard]] virtual const peer::Absence& declared(ReplicaId replica) const = 0;
-  /// It may lack a write that its center has confirmed.
-  [[nodiscard]] virtual bool is_excused(ReplicaId replica) const = 0;
   /// It has declared something other than a recovery, which it does only once its storage has caught up.
   [[nodiscard]] virtual bool caught_up_once(ReplicaId replica) const = 0;
   /// This replica's declaration that is not decided yet, or null.

@@ -96,26 +96,6 @@ void Log::adopt(const Entry& last_approval) {
   seats_.clear();
 }
 
-void Log::declare(const peer::Absence& absence) {
-  rows::Declared& declared = declared_[replica_of(absence)];
-  *declared.mutable_absence() = absence;
-  declared.set_slot(position_);
-  declared.set_caught_up_once(declared.caught_up_once() || !absence.recovers());
-  declared.set_recovered_slot(absence.recovers() ? position_ : declared.recovered_slot());
-  const auto silent = declared_.find({CenterId{absence.center()}, absence.relieves()});
-  if (!absence.has_relieves() || silent == declared_.end()) {
-    return;
-  }
-  // One that the sibling has not excused holds all that the sibling has confirmed.
-  peer::Absence& theirs = *silent->second.mutable_absence();
-  if (!theirs.is_relieved() && std::ranges::count(theirs.excused(), absence.replica()) == 0) {
-    std::set<std::uint32_t> both(absence.excused().begin(), absence.excused().end());
-    both.insert(theirs.excused().begin(), theirs.excused().end());
-    declared.mutable_absence()->mutable_excused()->Assign(both.begin(), both.end());
-    theirs.set_is_relieved(true);
-  }
-}
-
 // Like a recovery, it cancels the writes and seals that are under way.
 void Log::take_over(const peer::Takeover& takeover) {
   if (takeover.has_taker()) {
@@ -154,7 +134,6 @@ void Log::pass_excuses_on(const peer::Takeover& takeover) {
   declared.mutable_absence()->set_center(takeover.center());
   declared.mutable_absence()->set_replica(taker.index);
   declared.mutable_absence()->mutable_excused()->Assign(passed.begin(), passed.end());
-  declared.mutable_absence()->clear_is_relieved();
   declared.set_slot(position_);  // A declaration that is under way would not have them.
 }
 
@@ -321,7 +300,11 @@ Entry Log::append(peer::Record record) {
     activate(entry.record.activates());
   }
   for (const peer::Absence& absence : entry.record.absences().declared()) {
-    declare(absence);
+    rows::Declared& declared = declared_[replica_of(absence)];
+    *declared.mutable_absence() = absence;
+    declared.set_slot(entry.slot);
+    declared.set_caught_up_once(declared.caught_up_once() || !absence.recovers());
+    declared.set_recovered_slot(absence.recovers() ? entry.slot : declared.recovered_slot());
   }
   if (entry.record.has_takeover()) {
     take_over(entry.record.takeover());

@@ -85,7 +85,6 @@ class Log {
  private:
   void load();
   void adopt(const Entry& last_approval);
-  void declare(const peer::Absence& absence);
   void take_over(const peer::Takeover& takeover);
   void pass_excuses_on(const peer::Takeover& takeover);
   [[nodiscard]] bool is_outdated(const peer::Takeover& takeover) const;

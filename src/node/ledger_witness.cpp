@@ -10,7 +10,7 @@ namespace {
 constexpr std::size_t entries_per_step = 128;
 
 store::Witness::Declaration declaration_of(const peer::Absence& absence) {
-  return {{absence.excused().begin(), absence.excused().end()}, absence.recovers(), absence.is_relieved()};
+  return {{absence.excused().begin(), absence.excused().end()}, absence.recovers()};
 }
 
 Digest digest_in(const std::string& bytes) {
@@ -66,13 +66,6 @@ void LedgerWitness::declare(const Declaration& declaration) {
   peer::Absence absence;
   absence.mutable_excused()->Add(declaration.excused.begin(), declaration.excused.end());
   absence.set_recovers(declaration.recovers);
-  ledger_.declare(std::move(absence));
-}
-
-void LedgerWitness::relieve(std::uint32_t sibling, const store::Indices& own) {
-  peer::Absence absence;
-  absence.mutable_excused()->Add(own.begin(), own.end());
-  absence.set_relieves(sibling);
   ledger_.declare(std::move(absence));
 }
 

@@ -26,7 +26,6 @@ class LedgerWitness final : public store::Witness {
   [[nodiscard]] bool has_decided(SnapshotId snapshot) const override;
   [[nodiscard]] Holdings holdings(std::uint64_t after) const override;
   void declare(const Declaration& declaration) override;
-  void relieve(std::uint32_t sibling, const store::Indices& own) override;
 
  private:
   CenterId center_;

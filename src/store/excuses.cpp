@@ -1,7 +1,6 @@
 #include "store/excuses.hpp"
 
 #include <algorithm>
-#include <utility>
 
 namespace tieline::store {
 namespace {
@@ -32,10 +31,7 @@ void Excuses::inherit() {
   }
 }
 
-void Excuses::review_inheritance() {
-  if (context_.witness.enrolled() && !context_.witness.declaring() && std::exchange(may_have_relieved_, false)) {
-    inherit();
-  }
+void Excuses::inherit_after_a_takeover() {
   for (const std::uint32_t sibling : context_.siblings) {
     if (const std::uint64_t slot = context_.witness.ousted_slot(sibling); slot > takeover_slot_) {
       takeover_slot_ = slot;
@@ -70,7 +66,7 @@ bool Excuses::confirm_without(const Indices& missing, const Record& fact) {
   give_up_on(missing);
   // A withdrawal counts from the moment that it is proposed.
   const std::optional<Witness::Declaration> next = context_.witness.declaring();
-  if (!context_.witness.enrolled() || is_relieved() || !std::ranges::includes(excused(), missing) ||
+  if (!context_.witness.enrolled() || !std::ranges::includes(excused(), missing) ||
       (next && !std::ranges::includes(next->excused, missing))) {
     excuse(missing);
     return false;
@@ -87,7 +83,7 @@ bool Excuses::polled(std::uint32_t sibling, const Request::Pull& pull) {
   if (!context_.healthy || !excused().contains(sibling)) {
     return false;
   }
-  review_inheritance();
+  inherit_after_a_takeover();
   // A record that changes moves to the end of the log, so only a reader that has reached an end has skipped none.
   const center::LogCursor& cursor = pull.cursor();
   if (!pull.starting() && pull.synced() && !catalog_.went_back_since(cursor) &&
@@ -101,7 +97,7 @@ bool Excuses::polled(std::uint32_t sibling, const Request::Pull& pull) {
 
 void Excuses::excuse(const Indices& replicas) {
   Indices all = excused();
-  if (!std::ranges::includes(all, replicas) || (is_relieved() && !replicas.empty())) {
+  if (!std::ranges::includes(all, replicas)) {
     all.insert(replicas.begin(), replicas.end());
     context_.witness.declare({.excused = std::move(all)});
   }
@@ -121,20 +117,8 @@ void Excuses::excuse_disconnected() {
   excuse_minority(away);
 }
 
-void Excuses::relieve_one_of(const Indices& away) {
-  for (const std::uint32_t writer : away) {
-    const Witness::Declaration theirs = context_.witness.declared(writer);
-    if (!theirs.is_relieved && !theirs.excused.contains(context_.self.index) &&
-        !std::ranges::includes(away, theirs.excused)) {
-      context_.witness.relieve(writer, excused());
-      may_have_relieved_ = may_have_relieved_ || context_.witness.declaring();
-      return;
-    }
-  }
-}
-
 void Excuses::withdraw() {
-  review_inheritance();
+  inherit_after_a_takeover();
   Indices rest = excused();
   if (std::erase_if(rest, [this](std::uint32_t replica) {
         return replica < replicas_.size() && replicas_[replica].caught_up;
@@ -158,7 +142,6 @@ void Excuses::tick() {
     }
   }
   excuse_minority(away);
-  relieve_one_of(away);
   if (const std::uint32_t self = context_.self.index; excused().contains(self)) {
     rows_.flush([this, self, change = catalog_.head().change()](bool synced) {
       replicas_[self].caught_up = synced && change >= replicas_[self].lacks_up_to;

@@ -13,9 +13,6 @@ namespace tieline::store {
 /// A write is confirmed only once every replica holds it, but for those that its writer has excused in the ledger. So
 /// after a power cut the ledger can say which replicas are sure to have had everything. An excuse is given when a
 /// replica is away or late, and withdrawn when that replica has synced all that was confirmed without it.
-///
-/// A writer that has died withdraws nothing. So a sibling that it has not excused, and which therefore holds all its
-/// writes, takes its excuses over. If it lives after all, it learns of that before it hears that sibling again.
 class Excuses {
  public:
   Excuses(const Context& context, Rows& rows, Catalog& catalog, const Calls& calls);
@@ -49,10 +46,7 @@ class Excuses {
   [[nodiscard]] bool has_answered(std::uint32_t replica) const;
   /// For excuses that another has given: they last until all that this replica has now is copied.
   void inherit();
-  /// Does that if the ledger may have given this replica any.
-  void review_inheritance();
-  void relieve_one_of(const Indices& away);
-  [[nodiscard]] bool is_relieved() const { return context_.witness.declared(context_.self.index).is_relieved; }
+  void inherit_after_a_takeover();
   void give_up_on(const Indices& replicas);
   void excuse(const Indices& replicas);
   void excuse_minority(const Indices& away);
@@ -65,7 +59,6 @@ class Excuses {
   const Calls& calls_;
   std::vector<Absentee> replicas_;
   std::uint64_t takeover_slot_ = 0;  ///< The last that has been heeded.
-  bool may_have_relieved_ = true;    ///< At first by an earlier boot's declaration.
 };
 
 }  // namespace tieline::store

@@ -44,9 +44,7 @@ std::optional<std::vector<Indices>> Proof::timeout_report() const {
                        [this](std::uint32_t replica) { return context_.witness.is_vacant(replica); });
   std::vector<Indices> excuses(context_.center.replicas, vacant);
   for (std::uint32_t writer = 0; writer < context_.center.replicas; ++writer) {
-    if (Witness::Declaration declared = context_.witness.declared(writer); !declared.is_relieved) {
-      excuses[writer].merge(declared.excused);
-    }
+    excuses[writer].merge(context_.witness.declared(writer).excused);
   }
   return excuses;
 }

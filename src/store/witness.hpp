@@ -20,8 +20,6 @@ class Witness {
   struct Declaration {
     Indices excused;        ///< They may lack a write that the declaring replica has confirmed.
     bool recovers = false;  ///< It catches up without some of its siblings.
-    /// A sibling has taken those excuses over. The declaring replica confirms nothing by them until it declares anew.
-    bool is_relieved = false;
   };
 
   struct Solution {
@@ -66,8 +64,6 @@ class Witness {
 
   /// Does nothing unless it is enrolled and no declaration waits.
   virtual void declare(const Declaration& declaration) = 0;
-  /// Likewise. It adds that sibling's excuses to this replica's `own`, unless this replica is among them by then.
-  virtual void relieve(std::uint32_t sibling, const Indices& own) = 0;
 };
 
 }  // namespace tieline::store

@@ -47,8 +47,6 @@ class SimulatedLedger {
     }
     [[nodiscard]] Holdings holdings(std::uint64_t after) const override;
     void declare(const Declaration& declaration) override;
-    /// Never decided. It rests on node::HistoryCheck, which only tests of whole replicas have.
-    void relieve(std::uint32_t /*sibling*/, const Indices& /*own*/) override {}
 
    private:
     [[nodiscard]] const State& state() const { return ledger_.slots_[position_]; }

@@ -1,23 +1,21 @@
-# A dead replica's excuse never ended
+# A dead replica's excuse never ends
 
-Bug `dead-replicas-excuse-never-ends`. A model that tested 0.9.0 found it.
+`dead-replicas-excuse-never-ends`. A model that tested 0.9.0 found it. It is open.
 
-**How it showed.** Replica 2 was away for 5 s, and replica 0 died before it was back. Replicas 1 and 2 then published for any time. When 1
+**How it shows.** Replica 2 was away for 5 s, and replica 0 died before it was back. Replicas 1 and 2 then published for any time. When 1
 was restarted, it waited for the dead one for good, and every center refused every snapshot.
 
-**Cause.** Only a writer withdrew its excuses, and a start must cover every writer's list.
+**Cause.** Only a writer withdraws its excuses, and a start must cover every writer's list.
 
-**Fix.** A healthy replica that a silent writer has not excused holds all that writer's writes. It declares that it *relieves* the writer.
-The ledger adds the writer's excuses to its own, and it withdraws them as usual. A writer that was only cut off needs this replica's
-answer for any write, and takes that only once its ledger has reached the answer's position. So it learns that it was relieved, and
-must declare anew.
+**A cure that was undone.** A healthy replica that the silent writer had not excused declared that it *relieved* the writer. The ledger added
+the writer's excuses to its own, and it withdrew them as usual. A writer that was only cut off needed this replica's answer for any write,
+and so learned that it was relieved. That [lost confirmed data](relieved-writer-confirms-by-a-withdrawn-excuse.md), which is worse than a wait.
+The patch is `experiments/recovery/relieving-a-silent-writer.patch`.
 
-**A wrong first design** emptied the writer's list. But a tie between rival submissions is final only if no silent replica has an excuse,
-since it may have confirmed one of them unheard. So the list stays for that purpose, with a mark.
+An earlier design emptied the writer's list. But a tie between rival submissions is final only if no silent replica has an excuse,
+since it may have confirmed one of them unheard.
 
-**Not cured.** If the dead writer had excused both survivors, neither can relieve it.
+**Not tried.** Withdrawing an inherited excuse only once a majority has shown a position past the relief; counting only enrolled siblings when a
+write is confirmed by an excuse. Either needs the store's simulator to check positions first.
 
-**Cost.** Two fields of a declaration, under protocol 11, and two more records after such a death.
-
-**Test.** `tests/round/dead_writer_test.cpp`. The store's own simulator never decides such a declaration, since it lacks the check of
-positions. The storms of whole replicas do.
+**Test.** `tests/round/dead_writer_test.cpp`, marked as open.

@@ -619,8 +619,12 @@ class ReplicaService final : public ClientService {
                       .chain = context_.ledger.chain(),
                       .protocol = context_.ledger.protocol_status(),
                       .centers = reachability()};
-    std::ranges::copy_if(context_.membership.replicas_of(context_.self.center), std::back_inserter(overview.excused),
-                         [this](ReplicaId replica) { return context_.ledger.is_excused(replica); });
+    const std::vector<ReplicaId> replicas = context_.membership.replicas_of(context_.self.center);
+    std::ranges::copy_if(replicas, std::back_inserter(overview.excused), [&](ReplicaId replica) {
+      return std::ranges::any_of(replicas, [&](ReplicaId writer) {
+        return std::ranges::count(context_.ledger.declared(writer).excused(), replica.index) > 0;
+      });
+    });
     for (const round::Pending& pending : context_.rounds.all_pending()) {
       overview.pending.push_back(state_in(pending));
     }

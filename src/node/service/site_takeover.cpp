@@ -116,7 +116,9 @@ std::vector<std::string> BackupSite::losses(const store::Lack& lack) const {
         "If it has moved, and its old machine still runs beside the other site, they would go on giving an old "
         "solution "
         "as the latest.");
-  } else if (context_.ledger.is_excused(context_.self)) {
+  } else if (std::ranges::any_of(context_.membership.replicas_of(context_.self.center), [this](ReplicaId writer) {
+               return std::ranges::count(context_.ledger.declared(writer).excused(), context_.self.index) > 0;
+             })) {
     found.push_back(missed_writes("The center has gone on without this replica", "would be"));
   }
   if (!lack.models.empty()) {
