@@ -27,6 +27,8 @@ constexpr Duration alone_after = 1s;
 constexpr Duration reconnection_span = 3s;
 /// Enough to find that a center has gone, and short of the 4 s within which a refusal is promised.
 constexpr Duration longest_wait_for_word = 2500ms;
+/// That leaves a lone refusal a second of those.
+constexpr Duration longest_wait_for_the_ledger = 3s;
 /// Replicas hear of a snapshot at slightly different times.
 constexpr Duration as_good_as_due = 500ms;
 
@@ -354,6 +356,7 @@ void Deadline::tick(Outlook outlook) {
   cut_off_at_ = outlook.quorum_reachable ? std::max(cut_off_at_, at_) : now;
   if (outlook.quorum_reachable) {
     quorum_seen_at_ = now;
+    refuse_if_back_too_late();
   } else if (now >= at() && !is_overdue_at(site_.center())) {
     cut_doubted_at_ = now;
     ask_siblings();
@@ -416,6 +419,16 @@ void Deadline::refuse_if_cut_off() {
     ask_siblings();
   } else if (now - quorum_seen_at_ > alone_after && now - alone_after / 2 > cut_doubted_at_) {
     refuse_alone();
+  }
+}
+
+// Links that return just before a lone refusal was due leave the ledger too little of the promised time. With a center
+// away, it would give the same reason.
+void Deadline::refuse_if_back_too_late() {
+  const auto is_away = [this](const Center& center) { return site_.liveness.surely_away(center); };
+  if (cut_off_at_ > at_ && site_.runtime.now() - at_ > longest_wait_for_the_ledger && !is_superseded() &&
+      std::ranges::any_of(site_.membership.centers, is_away)) {
+    is_overdue_at(site_.center()) ? refuse_alone() : ask_siblings();
   }
 }
 

@@ -96,6 +96,7 @@ class Deadline {
   void await_a_center();
   void ask_siblings();
   void refuse_if_cut_off();
+  void refuse_if_back_too_late();
   void refuse_alone();
   void withdraw_another_reason();
   void resolve_doubts();

@@ -16,3 +16,8 @@
 **Tried again for 0.10.0,** when a row more at each start shifted the test onto such a run. With the hub paused in the last second before the deadline, on a hundredth
 of a core, 5 of 160 runs were late. In the one that was traced, no replica reached another center until 2.4 s after the deadline. Connecting as soon as the last hub
 is given up, and not at the next review, made 104 of those 160 late. That was not explained, and was taken out.
+
+**The explanation, and a further cure.** A run is in time if the links return late, since each center then refuses alone. The late runs are those whose links
+return just before that, and leave the ledger too little time. So earlier links made more of them. Now a center that was cut off after the deadline, and still finds
+another center away at 3 s, refuses alone though it has a quorum again. Of 100 seeds with the hub paused on a hundredth of a core, 2 are late in place of 9.
+Waits of 2.6 and 3.3 s gave the same two, which were not traced.
