@@ -46,6 +46,8 @@ _NAMES |= {"limit_name", "limit_element", "limit_label"}
 def table(kind: str, rows: list[Any]) -> pd.DataFrame:
     columns = [name for name in COLUMNS[kind].split() if name not in _NAMES or any(name in row for row in rows)]
     frame = pd.DataFrame(rows, columns=columns)
+    if "hurried" in frame:
+        frame["hurried"] = [row.get("hurried", False) for row in rows]
     return frame.astype({"margin": float}) if "margin" in frame else frame
 
 

@@ -247,8 +247,10 @@ class AreaWriter {
           .field("center", membership_.name_of(CenterId{outage->center()}))
           .field("reason", reason_name(outage->no_solution()))
           .field("margin", margin_of(*outage))
-          .field("unstudied", unstudied_name(*outage))
-          .field("hurried", outage->hurried());
+          .field("unstudied", unstudied_name(*outage));
+      if (outage->hurried()) {
+        json_.field("hurried", true);
+      }
       json_.objects("gave_way", gave_way(solver::OutageKey{outage->key()}), [&](const solver::WeakBusReport& weak) {
         json_.field("bus", weak.bus);
         names_.write_name(Table::bus, names_.position_of(Table::bus, weak.bus));

@@ -94,9 +94,12 @@ void write_counts(JsonWriter& json, const peer::Assessment& assessment, Provenan
       .field("unconnected", unconnected_count(assessment))
       .field("islanding", count({.islanding = true}))
       .field("overloading", count({.overloading = true}))
-      .field("hurried", std::ranges::count_if(assessment.outages(), &peer::OutageResult::hurried))
       .field("unstudied", std::ranges::count_if(assessment.outages(),
                                                 [](const auto& outage) { return unstudied_name(outage).has_value(); }));
+  // Only if there are any, so that a solution reads the same before and after an upgrade.
+  if (const auto hurried = std::ranges::count_if(assessment.outages(), &peer::OutageResult::hurried); hurried > 0) {
+    json.field("hurried", hurried);
+  }
   for (const peer::Reason reason : verdicts) {
     json.field(reason_name(reason).value_or(""), count_with(reason, assessment));
   }
@@ -108,12 +111,14 @@ void write_result(JsonWriter& json, const peer::OutageResult& outage, Provenance
       .field("reason", reason_name(outage.no_solution()))
       .field("margin", margin_of(outage))
       .field("unstudied", unstudied_name(outage))
-      .field("hurried", outage.hurried())
       .field("connected", connected_of(outage))
       .field("islanding", if_solved(outage.islanding()))
       .field("max_tie_mismatch_pu", if_solved(outage.max_tie_mismatch_pu()))
       .key("overloaded_ties")
       .array(outage.overloaded_ties(), [&](std::uint32_t tie) { json.value(tie); });
+  if (outage.hurried()) {
+    json.field("hurried", true);
+  }
 }
 
 void write_outage(JsonWriter& json, const peer::OutageResult& outage, bool is_settled, const Membership& membership,

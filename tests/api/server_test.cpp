@@ -203,7 +203,7 @@ TEST_F(ServerTest, NumbersReadBackExactlyAndNaNIsNull) {
   EXPECT_EQ(read["solution"]["ties"][0].at("mismatch_pu"), nullptr);
   EXPECT_EQ(read["solution"]["contingencies"],
             Json::parse(R"({"total":4,"solved":3,"no_solution":1,"unconnected":1,"islanding":1,"overloading":1,
-                            "collapse":0,"shortfall":1,"undetermined":0,"hurried":0,"unstudied":0})"));
+                            "collapse":0,"shortfall":1,"undetermined":0,"unstudied":0})"));
   EXPECT_EQ(Json::parse(get("/v1/solutions/7").body)["age_s"], 4) << "the age is not cached with the solution";
 }
 
@@ -246,7 +246,7 @@ TEST_F(ServerTest, ContingenciesAreFilteredAndPaged) {
   EXPECT_EQ(
       list("status=no_solution")["contingencies"][0],
       Json::parse(R"({"key": "000000000000000c", "center": "south", "status": "no_solution", "reason": "shortfall",
-                            "margin": null, "unstudied": null, "hurried": false, "connected": null, "islanding": null, "max_tie_mismatch_pu": null,
+                            "margin": null, "unstudied": null, "connected": null, "islanding": null, "max_tie_mismatch_pu": null,
                             "overloaded_ties": []})"));
 }
 

@@ -60,7 +60,7 @@ def test_a_snapshot_is_published_with_the_verdicts_that_there_was_time_for(progr
         near = reasons(1)
         federation.set_apart(round_trip_s)
         far = reasons(2)
-        hurried = {name for name, entry in Assessment(federation.replicas, 2).outages.items() if entry["hurried"]}
+        hurried = {name for name, entry in Assessment(federation.replicas, 2).outages.items() if entry.get("hurried")}
         assert hurried >= {name for name in near if far[name] != near[name]}
         assert {far[name] for name in hurried} == {"undetermined"}
         assert federation.replicas[0].get("/v1/solutions/2")["solution"]["contingencies"]["hurried"] == len(hurried)

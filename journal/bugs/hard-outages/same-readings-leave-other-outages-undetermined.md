@@ -24,3 +24,6 @@ The first unbounds memory, and the second adds 40 questions to each search, wher
 hard outages, a twentieth of it, and those that do not fit are `hurried`.
 
 **Tests.** `HardOutages.ThatCancellationCutsShortAreUndetermined` and `tests/solver/test_many_hard_outages.py`.
+
+**A slip of the cure.** The API first gave `hurried` for every outage, also as false. A solution then read differently before and after the activation, and the
+record of an upgrade broke "identical". The field now stands only where it is true.
