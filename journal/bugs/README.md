@@ -114,6 +114,7 @@
 
 - [`acknowledge --all` was refused in a storm](clients/acknowledge-all-is-refused-in-a-storm.md)
 - [An acknowledgement covered what a late estimate raised](clients/acknowledgement-covers-what-a-late-estimate-raised.md)
+- [An acknowledgement passed to a new bus in the same row](clients/acknowledgement-passes-to-a-new-bus-in-the-same-row.md)
 - [An acknowledgement passed to a parallel line](clients/acknowledgement-passes-to-a-parallel-line.md)
 - [An acknowledgement passed to a renumbered bus](clients/acknowledgement-passes-to-a-renumbered-bus.md)
 - [An alarm ended because its outage darkened a neighbour](clients/alarm-ends-because-the-outage-darkens-a-neighbour.md)

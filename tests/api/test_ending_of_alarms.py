@@ -223,6 +223,16 @@ def test_a_new_line_does_not_get_the_id_of_one_that_an_earlier_model_had_in_its_
     assert (new["element"], new["id"] == old["id"]) == (9, False)
 
 
+def test_equipment_of_another_name_in_the_same_rows_raises_its_own_alarms(stage):
+    branches = ["Tie,Hill,Vale,0.01,", "Mill lane,Vale,Mill,0.5,10", "Spur,Vale,Farm,0.01,"]
+    scene = stage(tables(["Vale,2,", "Mill,2,0.95", "Farm,2,"], branches, ["Saw,Mill,10,12"]), ["Spur,branch,Spur"])
+    scene.publish()
+    acknowledge_all(scene[2])
+    scene.revise(2, lambda model: model.replace("Mill", "Port"))
+    scene.publish()
+    assert [state_of(scene, title) for title in ("Port", "Port lane")] == [("unacknowledged", None)] * 2
+
+
 def test_an_alarm_follows_its_bus_by_name_when_the_numbers_change(stage):
     buses = [Bus(1, REFERENCE), Bus(2), Bus(2, vmin=0.95), Bus(2, vmin=0.95)]
     scene = stage(Network(buses, lines=[Line(x=0.01), Line(2, 3, x=0.5), Line(2, 4, x=0.5)]), [])

@@ -111,14 +111,34 @@ bool is_unnamed_line(const grid::Grid& model, std::int32_t position) {
   return position < std::ssize(model.branches) && identifier_at(model, Table::branch, position).empty();
 }
 
+/// A row of another name may be a renaming or other equipment, and must not inherit an acknowledgement.
+std::optional<std::int32_t> heir_of(const grid::Grid& earlier, const grid::Grid& model,
+                                    grid::Counterparts& counterparts, TableRow row) {
+  const auto [table, position] = row;
+  const std::optional<std::int32_t> heir = counterparts.find(table, position);
+  if (!heir) {
+    return std::nullopt;
+  }
+  const std::string_view before = grid::name_at(earlier, table, position);
+  const std::string_view now = grid::name_at(model, table, *heir);
+  if (!before.empty() && !now.empty()) {
+    const bool is_label = !model.equipment && kv_of(earlier, row) == kv_of(model, {table, *heir});
+    return before == now || is_label ? heir : std::nullopt;
+  }
+  const auto keeps_end = [&](bool to_end) {
+    return heir_of(earlier, model, counterparts, {Table::bus, grid::bus_at_end(earlier, row.position, to_end)});
+  };
+  return table == Table::bus || (keeps_end(false) && keeps_end(true)) ? heir : std::nullopt;
+}
+
 /// A flow's direction is nothing to an alarm. So a line that has no counterpart also passes its ID to one between the
 /// same buses, if each is the only one there, or both have one number and size.
 void pass_on_between_buses(const grid::Grid& earlier, const ElementIds& earlier_ids, const grid::Grid& model,
                            grid::Counterparts& counterparts, std::vector<std::optional<ConstraintId>>& passed_on) {
   std::map<std::pair<std::int32_t, std::int32_t>, std::array<std::vector<std::int32_t>, 2>> by_ends;
   for (std::int32_t position = 0; position < std::ssize(earlier.branches); ++position) {
-    const auto from = counterparts.find(Table::bus, earlier.branches[position].from);
-    const auto to = counterparts.find(Table::bus, earlier.branches[position].to);
+    const auto from = heir_of(earlier, model, counterparts, {Table::bus, earlier.branches[position].from});
+    const auto to = heir_of(earlier, model, counterparts, {Table::bus, earlier.branches[position].to});
     if (from && to) {
       by_ends[std::minmax(*from, *to)].front().push_back(position);
     }
@@ -181,7 +201,7 @@ center::InheritedIds inherit_ids(const grid::Grid& earlier, const ElementIds& ea
   const auto inherit = [&](Table table, const std::vector<ConstraintId>& before, auto& positions, auto& ids) {
     std::vector<std::optional<ConstraintId>> passed_on(grid::table_size(model, table));
     for (std::int32_t position = 0; position < std::ssize(before); ++position) {
-      if (const std::optional<std::int32_t> heir = counterparts.find(table, position)) {
+      if (const std::optional<std::int32_t> heir = heir_of(earlier, model, counterparts, {table, position})) {
         passed_on[*heir] = before[position];
       }
     }
