@@ -759,7 +759,11 @@ bool Liveness::is_followed_up(ReplicaId replica) const {
 void Liveness::review(ReplicaId replica, Peer& peer) {
   peer.was_down = peer.was_down || !outbox_.connected(replica);
   if (!peer.waiting_since && !silent(replica)) {
-    if (is_followed_up(replica) && context_.runtime.now() - peer.probed_at > stretched(silent_probe_period)) {
+    // The allowance also grows while this replica's own links are slow, and fades long after they have recovered.
+    // That is no reason to keep work from one that answers. Only a crowd, or a shortage of CPU, makes probes dear.
+    const bool are_probes_dear = ledger::crowd_of(peers_.size()) > 1 || strain_.held_up();
+    const Duration period = are_probes_dear ? stretched(silent_probe_period) : silent_probe_period;
+    if (is_followed_up(replica) && context_.runtime.now() - peer.probed_at > period) {
       probe(replica, {});
     }
     return;
