@@ -2,12 +2,19 @@
 
 import pytest
 from deployment import Deployment
-from named_networks import VALLEY, write_study
+from named_networks import VALLEY, extended, write_study
 from studying import done
 from upgrading import again, await_program, from_last_release, install_everywhere, publish, to_next_release
 
 from harness.federation import now, split
 from harness.replica import wait_until
+
+# Only this release runs the unit in the bay, whose one link is a tie.
+BAY_BEHIND_A_TIE = extended(
+    VALLEY,
+    branch="Spur,Coast,Bay,0.002,0.03,1",
+    gen="Small,Bay,10,100,20,20,20,1,0,1",
+) | {"bus": "name,base_kv,reference,area,bay; Hill,400,1,1,; Vale,400,,1,; Coast,400,,2,; Bay,400,,1,1"}
 
 
 def mvar_of_units(area):
@@ -16,7 +23,7 @@ def mvar_of_units(area):
 
 def test_each_solution_keeps_its_rules_and_a_study_has_the_active_ones(tmp_path):
     upgrade = from_last_release(tmp_path / "installed")
-    study = write_study(tmp_path / "study", VALLEY, "North,branch,North")
+    study = write_study(tmp_path / "study", BAY_BEHIND_A_TIE, "North,branch,North")
     with split(upgrade.old, study, tmp_path / "federation", "--settle").running() as federation:
         own = federation.centers["area-1"]
 
@@ -38,6 +45,7 @@ def test_each_solution_keeps_its_rules_and_a_study_has_the_active_ones(tmp_path)
         await_program(federation.replicas, upgrade.new)
         publish(federation, 3)
 
+        assert states(own[0], 3) != pytest.approx(earlier, abs=1)
         assert mvar_of_units(own[0].get("/v1/solutions/3/area")) == studied()
         for replica in own:
             assert states(replica, 1) == pytest.approx(earlier, abs=1e-6)
