@@ -540,6 +540,7 @@
 - [The overload of a coupler was no violation](files/overload-of-a-coupler-is-not-judged.md)
 - [A paired DC line runs on when it is switched off](files/paired-dc-line-ignores-its-status.md)
 - [`--area 2` keeps pandapower's zone 10](files/pandapower-area-is-another-zone.md)
+- [A DC line in another zone ended an import with a traceback](files/pandapower-dc-line-abroad-gives-a-traceback.md)
 - [A pandapower line to an idle bus loses its charging](files/pandapower-line-to-an-idle-bus-loses-its-charging.md)
 - [pandapower's external grid does not hold its voltage](files/pandapower-slack-does-not-hold-its-voltage.md)
 - [A pandapower file's stored options are ignored](files/pandapower-stored-options-are-ignored.md)
@@ -548,6 +549,7 @@
 - [A phase shifter that is to hold a line's flow holds its own, and steps the wrong way](files/phase-shifter-holds-its-own-flow-for-a-lines.md)
 - [A plant behind step-up transformers lost share with a unit](files/plant-behind-step-ups-loses-its-share.md)
 - [Buses that only a non-member feeds are dark](files/pocket-fed-by-an-outsider-is-dark.md)
+- [A pocket with a small net infeed lost its overloads](files/pocket-with-a-small-infeed-hides-an-overload.md)
 - [A pocket is an island, and an outsider has no size](files/pockets-are-islands.md)
 - [A rated switch doubled a bus in the results](files/rated-switch-doubles-a-bus.md)
 - [Units fought across a rated switch during an upgrade](files/rated-switch-parts-a-plant-under-0-7.md)

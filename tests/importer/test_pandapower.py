@@ -57,6 +57,13 @@ def test_only_its_own_zones_motor_gets_a_center_refused(read, nets):
     assert read(file, own=True, area=10).refuses("motor 0") and read(file, own=True, area=2).text
 
 
+def test_a_dc_line_wholly_in_another_zone_is_left_out(read, nets):
+    file = (nets / "numbered zones with a DC line.json").read_bytes()
+    home, abroad = (read(file, own=True, area=area) for area in (10, 2))
+    assert len(home.rows("dc_terminal")) == 2
+    assert abroad.text and not abroad.rows("dc_terminal") and len(abroad.rows("gen")) == 1
+
+
 def test_limits_for_after_an_outage_are_read_or_listed(read, nets):
     model = read((nets / "prepared for outages.json").read_bytes())
     at_from = {

@@ -6,7 +6,7 @@ import pytest
 from assessing import first_cycle_mw, own_files, studied
 from cgmes_case import of, packed, valley
 from founding import founded, submitted
-from importing import areas, imported
+from importing import areas, flows_in, imported
 from raw_records import changed, network, raw
 from sample_networks import iidm_line
 from solving import solved
@@ -80,7 +80,7 @@ def test_a_fixed_plant_abroad_lights_no_pocket_by_its_flow(read):
     assert float(spur["vm_pu"]) == 0 and spur["pmin_mw"] == spur["pmax_mw"]
 
 
-def iidm_pocket(kv, point='ucteXnodeCode="X1"', unit="", second_mw=0):
+def iidm_pocket(kv, point='ucteXnodeCode="X1"', unit="", second_mw=0, farm="", farm_mw=0):
     """The point alone feeds Edge. Hill and Vale are another island."""
     source = """<generator id="{}" energySource="OTHER" minP="0" maxP="{}" voltageRegulatorOn="true" targetP="{}"
     targetV="{}" @><minMaxReactiveLimits minQ="-300" maxQ="300"/></generator>"""
@@ -90,8 +90,8 @@ def iidm_pocket(kv, point='ucteXnodeCode="X1"', unit="", second_mw=0):
     sites = {
         "Hill": source.format("Dam", 900, 500, 400),
         "Vale": drawn.format("Mill", 500),
-        "Edge": drawn.format("Town", 100 + 10 * bool(unit) + second_mw) + infeed,
-        "Spur": unit and source.format(unit, 10, 10, kv),
+        "Edge": drawn.format("Town", 100 + 10 * bool(unit) + second_mw + farm_mw) + infeed,
+        "Spur": (unit and source.format(unit, 10, 10, kv)) + farm.format(farm_mw),
     }
     stations = "".join(
         f'<substation id="S{name}" country="BE"><voltageLevel id="V{name}" nominalV="400" topologyKind="BUS_BREAKER">'
@@ -147,6 +147,29 @@ def test_a_point_takes_over_from_its_like_and_not_from_a_far_greater_one(program
         [area] = areas(federation)
     [infeed] = (outage["key"] for outage in area["contingencies"] if outage["id"] == "Infeed")
     assert (infeed not in [row["contingency"] for row in area["no_solution"]]) == is_solved
+
+
+FARMS = {
+    "unit": '<generator id="Farm" energySource="WIND" minP="0" maxP="{0}" voltageRegulatorOn="false" targetP="{0}" '
+    'targetQ="0" @><minMaxReactiveLimits minQ="0" maxQ="0"/></generator>',
+    "negative load": '<load id="Farm" loadType="UNDEFINED" p0="-{}" q0="0" @/>',
+}
+
+
+@pytest.mark.parametrize("second_mw", [0, 5])
+@pytest.mark.parametrize("farm", FARMS)
+def test_points_replace_a_pockets_own_generation_but_no_far_greater_point(program, tmp_path, farm, second_mw):
+    content = iidm_pocket(400, second_mw=second_mw, farm=FARMS[farm], farm_mw=400)
+    with imported(program, tmp_path / "whole", content, "--areas", 1) as federation:
+        [area] = areas(federation)
+        key = {outage["id"]: outage["key"] for outage in area["contingencies"]}
+        unsolved = [row["contingency"] for row in area["no_solution"]]
+        assert key["Lane"] not in unsolved
+        assert not second_mw or key["Infeed"] in unsolved
+        flows = flows_in([federation.replicas[0].get(f"/v1/solutions/1/area?contingency={key['Lane']}")])
+    assert -sum(flows[name][0] for name in ("Infeed", "Second") if name in flows) == pytest.approx(
+        500 + second_mw, abs=1
+    )
 
 
 def test_a_point_feeds_a_part_whose_unit_is_small(program, tmp_path):

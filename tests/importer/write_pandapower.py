@@ -75,6 +75,8 @@ def main():
     nets["named zones"].bus["zone"] = [None, "West", "East", "East", "West"]
     pandapower.create_motor(with_motor := copy.deepcopy(nets["numbered zones"]), 3, 1, 0.9)
     nets["numbered zones with a motor"] = with_motor
+    pandapower.create_dcline(with_link := copy.deepcopy(nets["numbered zones"]), 2, 3, 5, 1, 0.1, 1.0, 1.0)
+    nets["numbered zones with a DC line"] = with_link
     studied = nets["prepared for outages"] = feeder()
     studied.line[["max_loading_percent", "max_loading_percent_nminus1"]] = [[50.0, 100.0], [80.0, 60.0]]
     studied.trafo["max_loading_nminus1_percent"] = 120.0

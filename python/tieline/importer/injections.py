@@ -123,7 +123,7 @@ def add_converters_as_units(model: Model, names: Any, labels: Any, ends: pd.Data
     add_units(
         model,
         *(names, labels, ends.bus, ends.status, ends.p_mw),
-        qg_mvar=ends.reindex(columns=["q_mvar"], fill_value=0.0).q_mvar,
+        qg_mvar=ends.get("q_mvar", 0.0),
         qmin_mvar=ends.qmin_mvar,
         qmax_mvar=ends.qmax_mvar,
         regulates=ends.vm_pu > 0,

@@ -18,7 +18,7 @@ from tieline.importer.stated_voltages import are_unsolved
 FAR_END_ITERATIONS = 20
 LEAST_HEADROOM, LEAST_HEADROOM_MW = 0.01, 0.1
 """The first is of the flow. A plant at its limit must not fall short by the rounding of the file's voltages."""
-MOST_OF_FLOW = 2.5
+MOST_OF_SHARE = 2.5
 """Of unknown size, a point can take over from one like it, with the losses. More could hide a blackout."""
 
 
@@ -123,6 +123,17 @@ def _deliver_half(model: Model, is_needy: Any) -> Any:
     return (given > 0) & (2 * _by_part(part, rows.from_bus, given.clip(min=0)) >= lack)[rows.from_bus]
 
 
+def _shares_of_need(model: Model, feeds: Any) -> Any:
+    """By branch that `feeds`, its flow and a like share of what its part makes itself. The net flow alone can be near
+    zero from the strongest network."""
+    rows, loads, units = model["branch"], model["load"], model["gen"]
+    part, given = parts_within(model, np.ones(model.count("bus"), bool)), np.where(feeds, -rows.p_mw, 0.0)
+    made = _by_part(part, units.bus, units.pg_mw.clip(lower=0) * units.status)
+    made -= _by_part(part, loads.bus, loads.p_mw.clip(upper=0) * loads.status)
+    share = np.divide(given, _by_part(part, rows.from_bus, given)[rows.from_bus], out=np.zeros_like(given), where=feeds)
+    return given + share * made[rows.from_bus]
+
+
 def state_supplies_at_points(model: Model, has_stale_voltages: bool, paired: frozenset[str] | None) -> None:
     """For ties that end at boundary points, behind which the file has nothing. So their flows tell who feeds and how
     much, and the voltages are those that give each tie's own bus the file's."""
@@ -143,7 +154,7 @@ def state_supplies_at_points(model: Model, has_stale_voltages: bool, paired: fro
     for column, value in (
         ("vm_pu", voltage),
         ("pmin_mw", np.where(feeds, -np.inf, 0.0)),
-        ("pmax_mw", np.where(feeds, -MOST_OF_FLOW * drawn.real, 0.0)),
+        ("pmax_mw", MOST_OF_SHARE * _shares_of_need(model, feeds)),
     ):
         rows[column] = np.where(is_tie, np.where(has_voltage, value, SUPPLY[column]), np.nan)
     what = "ties that may feed a part which its units cannot carry, at a guessed voltage since the file has none"
