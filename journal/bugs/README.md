@@ -860,6 +860,7 @@
 - [Old tokens worked until a restart](security/old-tokens-work-until-a-restart.md)
 - [A conductance on an open tie lifted the bound on the slack](security/open-tie-lifts-the-slack-bound.md)
 - [An outage after switching had no bound](security/outage-after-switching-has-no-bound.md)
+- [The outages of a neighbour's units give their output and PMAX](security/outages-list-a-neighbours-units.md)
 - [A padded call hid from the audit log](security/padded-call-hides-from-the-audit-log.md)
 - [A neighbour can read off a private limit on a tie](security/private-tie-limit-is-read-off.md)
 - [`recover` did not name withdrawals](security/recover-brings-a-withdrawn-token-back-unannounced.md)
@@ -1117,7 +1118,9 @@
 - [One shared study had other results at other centers](studies/shared-study-differs-between-centers.md)
 - [A forecast that 0.8.0 had confirmed failed every look-ahead](studies/stored-forecast-fails-studies-after-the-activation.md)
 - [A study credited its changes with what an amendment did](studies/study-after-an-amendment-clears-violations.md)
+- [A study said that a cut-off neighbour had diverged](studies/study-calls-a-cut-off-neighbour-diverged.md)
 - [A study closes a breaker in vain](studies/study-closes-a-breaker-in-vain.md): In CGMES and IIDM, devices behind an open breaker are imported as out of service. A study that closes the breaker leaves them off, and does not say so.
+- [A study fired a scheme on the false flows beyond the span](studies/study-fires-a-scheme-on-false-flows.md)
 - [A study judged changes by the curve](studies/study-judges-changes-by-the-curve-and-not-the-snapshot.md)
 - [A study said that an unassessed outage had a solution](studies/study-says-an-unassessed-outage-had-a-solution.md)
 - [A study said "none" beside a neighbour's new violations](studies/study-says-none-beside-a-neighbours-violations.md)

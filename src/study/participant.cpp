@@ -517,7 +517,7 @@ void Participant::start_drivers() {
 
 void Participant::drive(std::uint32_t batch, std::shared_ptr<solver::SolveDriver> driver, bool is_hard_task) {
   const auto stepped = [=, this](solver::Step& step, solver::AnswerId id, std::optional<std::string> detail) {
-    own_area().keep(id, std::move(detail));
+    own_area().keep(id, std::move(detail), host_.self.center);
     solver::merge(finished_, step.finished);
     windows_->stepped(batch, is_hard_task, step);
     if (windows_->is_empty()) {
@@ -533,7 +533,11 @@ void Participant::drive(std::uint32_t batch, std::shared_ptr<solver::SolveDriver
 void Participant::confirm() {
   peer::Manifest keys;
   for (const peer::OutageResult& outage : finished_.outages()) {
-    keys.add_outages()->set_key(outage.key());
+    peer::OutageResult& stage = *keys.add_outages();
+    stage.set_key(outage.key());
+    if (outage.has_settles()) {
+      stage.set_settles(outage.settles());
+    }
   }
   solver::PerCenter<peer::StudyRequest> requests;
   for (const peer::UsedAnswer& used : finished_.used()) {

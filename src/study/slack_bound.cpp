@@ -57,17 +57,21 @@ struct Shown {
   double scheduled_surplus_mw = 0;
 };
 
-bool has_unsolved_island(const LastSolution& solution, CenterId center, const std::vector<bool>& is_apart) {
-  const auto is_unsolved = [&](const peer::Island& island) {
-    return island.no_solution() != peer::REASON_NONE &&
-           std::ranges::count(island.members(), raw(center), &peer::Island::Member::center) > 0;
-  };
+/// Why the center's watched islands have no solution, of those that have none.
+std::set<peer::Reason> unsolved_islands(const google::protobuf::RepeatedPtrField<peer::Island>& islands,
+                                        CenterId center, const IslandStates& parts, const std::vector<bool>& is_apart) {
   const auto lacks_state = [&](const center::IslandState& own) {
     return !own.has_state() && is_watched(own, is_apart);
   };
-  return std::ranges::any_of(solution.assessment.islands(), [&](const peer::Island& island) {
-    return is_unsolved(island) && (!island.ties().empty() || std::ranges::any_of(solution.area.islands(), lacks_state));
-  });
+  std::set<peer::Reason> reasons;
+  for (const peer::Island& island : islands) {
+    if (island.no_solution() != peer::REASON_NONE &&
+        std::ranges::count(island.members(), raw(center), &peer::Island::Member::center) > 0 &&
+        (!island.ties().empty() || std::ranges::any_of(parts, lacks_state))) {
+      reasons.insert(island.no_solution());
+    }
+  }
+  return reasons;
 }
 
 Shown shown_by(const LastSolution& solution, const solver::ChosenOutages& chosen, CenterId center) {
@@ -85,7 +89,8 @@ Shown shown_by(const LastSolution& solution, const solver::ChosenOutages& chosen
     shown.surplus_mw = network->tied_surplus_mw(base.empty() ? 0 : base.begin()->second);
     shown.scheduled_surplus_mw = network->tied_surplus_mw(0);
   }
-  shown.has_shortfall = has_unsolved_island(solution, center, is_apart);
+  shown.has_shortfall =
+      !unsolved_islands(solution.assessment.islands(), center, solution.area.islands(), is_apart).empty();
   std::vector<const peer::OutageResult*> outages;
   for (const peer::OutageResult& outage : solution.assessment.outages()) {
     if (!chosen || chosen->contains(solver::OutageKey{outage.key()})) {
@@ -150,8 +155,13 @@ IslandSlacks SlackBound::watched_in(const IslandStates& islands) const {
   return watched_slacks(islands, is_apart_);
 }
 
-bool SlackBound::allows_base_case(const IslandSlacks& slacks) const {
-  return std::ranges::all_of(slacks | std::views::values, [this](double slack) { return base_case_.contains(slack); });
+// An island without a state may have failed beyond the span. Only a shortfall shows that no unit lacked a limit.
+bool SlackBound::allows_base_case(CenterId center, const peer::BaseResult& base, const IslandStates& islands) const {
+  std::set<peer::Reason> unproved = unsolved_islands(base.islands(), center, islands, is_apart_);
+  unproved.erase(peer::REASON_SHORTFALL);
+  const IslandSlacks slacks = watched_in(islands);
+  return (unproved.empty() || needs_whole_headroom_) &&
+         std::ranges::all_of(slacks | std::views::values, [this](double slack) { return base_case_.contains(slack); });
 }
 
 bool SlackBound::is_unbalanced(const Inputs& studied, const std::vector<peer::BaseSpan>& others) const {

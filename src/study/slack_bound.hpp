@@ -45,7 +45,9 @@ class SlackBound {
 
   /// Of the islands whose units may lack limits.
   [[nodiscard]] IslandSlacks watched_in(const google::protobuf::RepeatedPtrField<center::IslandState>& islands) const;
-  [[nodiscard]] bool allows_base_case(const IslandSlacks& slacks) const;
+  /// `islands` are the center's parts of `base`.
+  [[nodiscard]] bool allows_base_case(CenterId center, const peer::BaseResult& base,
+                                      const google::protobuf::RepeatedPtrField<center::IslandState>& islands) const;
   [[nodiscard]] bool allows_outage(double slack) const { return outages_.contains(slack); }
 
   /// At the asker, of a base case that has diverged: by the schedules alone, its slack lies beyond another's span.

@@ -1,6 +1,7 @@
 #include "study/studied_area.hpp"
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/malformed.hpp"
 #include "round/base_summary.hpp"
@@ -11,6 +12,15 @@ namespace {
 
 /// So few take one sweep. They go first, so that a study of one outage does not wait for one of all.
 constexpr int few_outages = 16;
+
+/// The bits of its key that a round of settling takes from its outage's.
+constexpr std::uint64_t inherited_bits = (1U << 20) - 1;
+
+std::vector<OutageSlack> slacks_in(std::string_view bytes, const IslandSlacks& base) {
+  center::Detail detail;
+  require(detail.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())), "a detail can be read");
+  return outage_slacks(base, detail);
+}
 
 /// Of the outages that rest on the manifest's answers, by key.
 std::set<std::uint64_t> stages_beyond(const SlackBound& bound, const IslandSlacks& base, const peer::Manifest& manifest,
@@ -24,12 +34,33 @@ std::set<std::uint64_t> stages_beyond(const SlackBound& bound, const IslandSlack
   }
   std::set<std::uint64_t> beyond;
   for (const auto& [answer, keys] : resting) {
-    const std::string_view bytes = find(answer);
-    center::Detail detail;
-    require(detail.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())), "a detail can be read");
-    for (const OutageSlack& each : outage_slacks(base, detail)) {
+    for (const OutageSlack& each : slacks_in(find(answer), base)) {
       if (!bound.allows_outage(each.slack) && keys.contains(each.key)) {
         beyond.insert(each.key);
+      }
+    }
+  }
+  return beyond;
+}
+
+/// The manifest's settled stages to which a round beyond the span has led. That round chose what the devices did.
+std::set<std::uint64_t> settled_from_beyond(const SlackBound& bound, const IslandSlacks& base,
+                                            const peer::Manifest& manifest,
+                                            const std::vector<solver::AnswerId>& answers,
+                                            const solver::FindDetail& find) {
+  std::set<std::uint64_t> stages;
+  std::map<std::uint64_t, std::set<std::uint64_t>> settled;
+  for (const peer::OutageResult& stage : manifest.outages()) {
+    stages.insert(stage.key());
+    if (stage.has_settles()) {
+      settled[stage.settles() & inherited_bits].insert(stage.key());
+    }
+  }
+  std::set<std::uint64_t> beyond;
+  for (auto answer = answers.begin(); answer != answers.end() && !settled.empty(); ++answer) {
+    for (const OutageSlack& each : slacks_in(find(*answer), base)) {
+      if (!bound.allows_outage(each.slack) && !stages.contains(each.key)) {
+        beyond.merge(settled[each.key & inherited_bits]);
       }
     }
   }
@@ -60,7 +91,7 @@ void StudiedArea::serve(const Duty& duty) {
 
 void StudiedArea::judge_base(const Duty& duty) {
   peer::StudyResponse response;
-  if (!bound_->allows_base_case(base_slacks_)) {
+  if (!is_base_allowed_) {
     response.mutable_joined()->set_failure(peer::STUDY_FAILURE_UNBALANCED);
   }
   respond(host_, duty, std::move(response));
@@ -81,8 +112,8 @@ void StudiedArea::answer(const Duty& duty, const peer::Question& question, std::
         return std::pair(std::move(response),
                          reply.detail ? std::optional(reply.detail->SerializeAsString()) : std::nullopt);
       },
-      [this, duty, id](auto reply) {
-        keep(id, std::move(reply.second));
+      [this, duty, id, has_rounds = question.has_settling()](auto reply) {
+        keep(id, std::move(reply.second), has_rounds ? std::optional(duty.from().center) : std::nullopt);
         respond(host_, duty, std::move(reply.first));
       },
       host_.refusing("a question", lost_));
@@ -93,13 +124,16 @@ void StudiedArea::confirm(const Duty& duty) {
   scope_.compute(
       Urgency::long_chain,
       [center = center_, manifest = duty.keep(duty->common().study().confirm()), find = details(), bound = bound_,
-       base = base_slacks_]() -> std::optional<peer::StudyResponse> {
+       base = base_slacks_, with_rounds = with_rounds_[duty.from().center]]() -> std::optional<peer::StudyResponse> {
         const peer::Manifest* only = manifest.get();
         if (!solver::misread_answers(center, {&only, 1}, find).empty()) {
           return std::nullopt;
         }
-        const std::set<std::uint64_t> beyond =
-            bound ? stages_beyond(*bound, base, *only, find) : std::set<std::uint64_t>();
+        std::set<std::uint64_t> beyond;
+        if (bound) {
+          beyond = stages_beyond(*bound, base, *only, find);
+          beyond.merge(settled_from_beyond(*bound, base, *only, with_rounds, find));
+        }
         peer::StudyResponse response;
         response.mutable_beyond_span()->Assign(beyond.begin(), beyond.end());
         return response;
@@ -119,6 +153,7 @@ void StudiedArea::settle(std::shared_ptr<const peer::BaseResult> base) {
   // Each detail of a base case has every bus.
   const std::vector<solver::AnswerId> named = solver::base_answers(center_, *base);
   std::erase_if(details_, [&](const auto& each) { return std::ranges::count(named, each.first) == 0; });
+  with_rounds_.clear();
   if (!std::ranges::all_of(named, [this](solver::AnswerId answer) { return details_.contains(answer); })) {
     scope_.after({}, lost_);  // They were given before a restart.
     return;
@@ -129,18 +164,25 @@ void StudiedArea::settle(std::shared_ptr<const peer::BaseResult> base) {
         peer::Base summary;
         *summary.mutable_result() = *base;
         const center::Detail detail = solver::base_detail(center, *base, find);
-        return std::pair(area_case->settle(round::expand(summary, area_case->outline()), detail),
-                         bound ? bound->watched_in(detail.islands()) : IslandSlacks());
+        const peer::BaseResult whole = round::expand(summary, area_case->outline());
+        return std::tuple(area_case->settle(whole, detail),
+                          bound ? bound->watched_in(detail.islands()) : IslandSlacks(),
+                          !bound || bound->allows_base_case(center, whole, detail.islands()));
       },
       [this](auto settled) {
-        base_slacks_ = std::move(settled.second);
-        settled_.set(std::move(settled.first));
+        auto& [area, slacks, is_allowed] = settled;
+        base_slacks_ = std::move(slacks);
+        is_base_allowed_ = is_allowed;
+        settled_.set(std::move(area));
       },
       host_.refusing("a base case", lost_));
 }
 
-void StudiedArea::keep(solver::AnswerId answer, std::optional<std::string> detail) {
+void StudiedArea::keep(solver::AnswerId answer, std::optional<std::string> detail, std::optional<CenterId> owner) {
   if (detail) {
+    if (owner) {
+      with_rounds_[*owner].push_back(answer);
+    }
     details_.emplace(answer, share(std::move(*detail)));
   }
 }

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "solver/results/results.hpp"
 #include "study/context.hpp"
@@ -31,7 +32,8 @@ class StudiedArea {
   void serve(const Duty& duty);
   void settle(std::shared_ptr<const peer::BaseResult> base);
   void when_settled(Later<solver::AreaBase>::Waiter waiter) { settled_.when(std::move(waiter)); }
-  void keep(solver::AnswerId answer, std::optional<std::string> detail);
+  /// `owner` is the center whose rounds of settling the detail may have.
+  void keep(solver::AnswerId answer, std::optional<std::string> detail, std::optional<CenterId> owner);
   /// The details so far, for any thread.
   [[nodiscard]] solver::FindDetail details() const;
 
@@ -46,9 +48,11 @@ class StudiedArea {
   std::shared_ptr<const solver::AreaCase> case_;
   std::shared_ptr<const SlackBound> bound_;
   IslandSlacks base_slacks_;  ///< Of the islands that the bound watches, once it is settled.
+  bool is_base_allowed_ = false;
   Task lost_;
   Later<solver::AreaBase> settled_;
   std::map<solver::AnswerId, std::shared_ptr<const std::string>> details_;
+  solver::PerCenter<std::vector<solver::AnswerId>> with_rounds_;  ///< Those details, by the outages' owner.
   Scope scope_;
 };
 

@@ -81,4 +81,5 @@ One factor also differed with the cure, by exactly the flow's size: both ends of
 Capability curves need no flattening: they are read at the scheduled output, which the slack does not move.
 
 An automatic estimate is exempt for any snapshot after the latest solution, and not just once. Its attempts, and the centers that
-may order it, have no count that a delegate could know. Only the instant and the settled state of an outage are checked, and not the rounds between them.
+may order it, have no count that a delegate could know. At first only the instant and the settled state of an outage were checked,
+which [was wrong](../../bugs/studies/study-fires-a-scheme-on-false-flows.md).
