@@ -24,7 +24,7 @@ enum class Likeness : std::uint8_t {
 inline const peer::OutageResult& last_stage(const peer::OutageResult& outage) {
   return outage.has_settled() ? outage.settled() : outage;
 }
-const peer::OutageResult& last_stage(peer::OutageResult&&) = delete;
+const peer::OutageResult& last_stage(const peer::OutageResult&&) = delete;
 
 struct LastSolution {
   peer::Assessment assessment;

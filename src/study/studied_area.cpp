@@ -5,6 +5,7 @@
 
 #include "base/malformed.hpp"
 #include "round/base_summary.hpp"
+#include "solver/round_keys.hpp"
 #include "study/stand_in.hpp"
 
 namespace tieline::study {
@@ -12,9 +13,6 @@ namespace {
 
 /// So few take one sweep. They go first, so that a study of one outage does not wait for one of all.
 constexpr int few_outages = 16;
-
-/// The bits of its key that a round of settling takes from its outage's.
-constexpr std::uint64_t inherited_bits = (1U << 20) - 1;
 
 std::vector<OutageSlack> slacks_in(std::string_view bytes, const IslandSlacks& base) {
   center::Detail detail;
@@ -53,14 +51,14 @@ std::set<std::uint64_t> settled_from_beyond(const SlackBound& bound, const Islan
   for (const peer::OutageResult& stage : manifest.outages()) {
     stages.insert(stage.key());
     if (stage.has_settles()) {
-      settled[stage.settles() & inherited_bits].insert(stage.key());
+      settled[stage.settles() & solver::inherited_key_bits].insert(stage.key());
     }
   }
   std::set<std::uint64_t> beyond;
   for (auto answer = answers.begin(); answer != answers.end() && !settled.empty(); ++answer) {
     for (const OutageSlack& each : slacks_in(find(*answer), base)) {
       if (!bound.allows_outage(each.slack) && !stages.contains(each.key)) {
-        beyond.merge(settled[each.key & inherited_bits]);
+        beyond.merge(settled[each.key & solver::inherited_key_bits]);
       }
     }
   }

@@ -8,6 +8,7 @@
 
 #include "base/digest.hpp"
 #include "solver/results/results.hpp"
+#include "solver/round_keys.hpp"
 #include "solver/side_by_side.hpp"
 
 namespace tieline::solver {
@@ -20,14 +21,12 @@ constexpr int most_restarts = 2;
 /// Of the questions kept for one center. An outage whose rounds need those that were dropped starts them again.
 constexpr std::size_t most_history_bytes = 2 << 20;
 
-/// Siblings that conduct one outage may see other devices move, so no two of their rounds have one key. All end in the
-/// same 20 bits as the outage's, by which an area in a study tells what stage a round has led to.
+/// Siblings that conduct one outage may see other devices move, so no two of their rounds have one key.
 OutageKey round_key(OutageKey earlier, AnswerId own_id) {
   const std::string digest = Digest::of(std::to_string(raw(earlier)) + ' ' + std::to_string(raw(own_id))).bytes();
   std::uint64_t key = 0;
   std::memcpy(&key, digest.data(), sizeof key);
-  constexpr std::uint64_t inherited = (1U << 20) - 1;
-  return OutageKey{(key & ~inherited) | (raw(earlier) & inherited)};
+  return OutageKey{(key & ~inherited_key_bits) | (raw(earlier) & inherited_key_bits)};
 }
 
 /// Adds what an area says in its answer about another island. Both answers repeat the outlines from `before`.
