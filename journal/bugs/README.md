@@ -1042,6 +1042,7 @@
 ## Studies
 
 - [A study just after a start was refused](studies/a-study-just-after-a-start-was-refused.md)
+- [A study was forgotten just after a cut](studies/a-study-was-forgotten-just-after-a-cut.md)
 - [An advisory study charged a tie to a dead bus](studies/advisory-charges-a-dead-tie.md)
 - [`tieline advisory` showed a what-if as the estimate](studies/advisory-command-shows-a-what-if-as-the-estimate.md)
 - [A lost unit covered its own loss](studies/advisory-counts-a-lost-units-headroom.md)

@@ -568,6 +568,11 @@ void Jobs::conclude(Job& job, EndTag chosen) {
     return;
   }
   begin_ending(job);
+  fetch_chosen(job, chosen);
+}
+
+// A majority held the outcome before it was chosen, so only a majority can tell that it is gone.
+void Jobs::fetch_chosen(Job& job, EndTag chosen) {
   center::SiblingStudyRequest request;
   request.set_find_order(job.study.order->id());
   request.set_chosen(chosen);
@@ -578,6 +583,10 @@ void Jobs::conclude(Job& job, EndTag chosen) {
         finish(job, chosen, reply.keep(reply->study().outcome()));
         return;
       }
+    }
+    if (!is_majority(replies.size())) {
+      job.ending_scope->after(first_pause + next_pause(job), [this, &job, chosen] { fetch_chosen(job, chosen); });
+      return;
     }
     if (replies.size() < host_.outbox.siblings().size()) {
       context_.missed();

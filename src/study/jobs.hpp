@@ -126,6 +126,7 @@ class Jobs {
   void choose_end(Job& job, std::optional<EndTag> proposal);
   [[nodiscard]] Duration next_pause(Job& job);
   void conclude(Job& job, EndTag chosen);
+  void fetch_chosen(Job& job, EndTag chosen);
   /// With a null outcome the study is gone.
   void finish(Job& job, EndTag chosen, Outcome outcome);
   void give_outcome(const Job& job, EndTag chosen, const Duty& duty);
