@@ -775,6 +775,7 @@
 - [A paused hub kept dead replicas in reach](network/paused-hub-keeps-a-dead-center-in-reach.md)
 - [The peers' port opened at every address](network/peer-port-opens-at-every-address.md)
 - [A slow hub kept all the traffic](network/slow-hub-keeps-all-traffic.md)
+- [A link with 100 ms of delay passed for overload](network/slow-link-passes-for-overload.md)
 - [Replicas that had been slowed together forgave each other late](network/slowed-replicas-forgive-each-other-late.md)
 - [A small federation waited too long for its hubs](network/small-federation-waits-for-its-hubs.md)
 - [Sound peers were called malformed](network/sound-peers-called-malformed.md)

@@ -42,6 +42,11 @@ constexpr Duration loss_remembered = 5min;
 constexpr double credit_per_probe = 1.0 / 300;
 constexpr double most_credit = 2;
 
+/// So late that only the timing of a tick decides whether the replica was taken for silent.
+bool nearly_exhausts(Duration waited, Duration patience, Duration least_patience) {
+  return waited > patience - least_patience / 4;
+}
+
 /// TCP sends a lone packet again after 200 ms and a round trip or two.
 Duration with_retransmission(const LatencyEstimate& round_trip) {
   return 250ms + 3 * round_trip.least;
@@ -380,7 +385,7 @@ void Liveness::watch_all_at_once(Duration recently) {
 
 void Liveness::look_for_strain(ReplicaId replica, Duration waited) {
   const Duration limit = patience(replica.center);
-  if (waited > limit - least_patience() / 4) {
+  if (nearly_exhausts(waited, limit, least_patience())) {
     const LatencyEstimate& round_trip = round_trips_.at(replica.center);
     const Duration unloaded = round_trip.samples > 0 ? round_trip.least : limit - least_patience();
     if (replica.center == context_.self.center || peers_.at(replica).reported) {
@@ -394,7 +399,8 @@ void Liveness::look_for_strain(ReplicaId replica, Duration waited) {
 void Liveness::heard(ReplicaId replica) {
   Peer& peer = peers_.at(replica);
   peer.heard_at = context_.runtime.now();
-  if (peer.waiting_since && silent(replica)) {
+  if (peer.waiting_since && (silent(replica) || nearly_exhausts(peer.heard_at - *peer.waiting_since,
+                                                                patience(replica.center), least_patience()))) {
     distances_.revived(replica, peer.heard_at - *peer.waiting_since);
   }
   // Patience that grew to cover a slow link would have all wait for it.

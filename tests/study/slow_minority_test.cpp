@@ -20,8 +20,8 @@ constexpr int last_struck = 8;
 /// Four centers, of which the replicas that would combine the next snapshot soonest can be slowed down.
 class UnevenFederation : public StudiedFederation {
  public:
-  explicit UnevenFederation(Duration round_trip)
-      : StudiedFederation(1, {.centers = 4, .buses = 480, .outages = 200, .deadline = 8s, .sizes = {3, 5, 1, 3}}) {
+  explicit UnevenFederation(Duration round_trip, std::uint64_t seed = 1)
+      : StudiedFederation(seed, {.centers = 4, .buses = 480, .outages = 200, .deadline = 8s, .sizes = {3, 5, 1, 3}}) {
     world().conditions().between_centers =
         world().conditions().within_center = {round_trip / 2, round_trip / 2 + 500us};
     usual = publish(2);
@@ -78,7 +78,7 @@ class SlowMinority : public ::testing::TestWithParam<std::tuple<int, SlowLinks, 
   Duration delay = std::get<2>(GetParam()) * 1ms;
 };
 
-TEST_P(SlowMinority, CostsLittleOnceItIsKnown) {
+void expect_little_cost(UnevenFederation& federation, SlowLinks links, Duration delay) {
   federation.slow_down(links, delay);
   simulation::World& world = federation.world();
   int snapshot = first_struck - 1;
@@ -100,12 +100,22 @@ TEST_P(SlowMinority, CostsLittleOnceItIsKnown) {
   federation.audit(snapshot);
 }
 
+TEST_P(SlowMinority, CostsLittleOnceItIsKnown) {
+  expect_little_cost(federation, links, delay);
+}
+
 INSTANTIATE_TEST_SUITE_P(Links, SlowMinority,
                          ::testing::Combine(::testing::Values(0, 20),
                                             ::testing::Values(SlowLinks::both_ways, SlowLinks::outward,
                                                               SlowLinks::inward, SlowLinks::to_other_centers,
                                                               SlowLinks::to_siblings),
                                             ::testing::Values(100, 400, 1000, 2000)));
+
+// With this seed a late reply comes before the tick that would have found its sender silent.
+TEST(SlowReplica, DoesNotPassForOverload) {
+  UnevenFederation federation(0ms, 2);
+  expect_little_cost(federation, SlowLinks::outward, 100ms);
+}
 
 TEST(SlowReplica, LeavesTheStudiesOfItsOwnClientsToASibling) {
   UnevenFederation federation(20ms);
