@@ -61,7 +61,7 @@ class RealCenter {
     [[nodiscard]] std::uint64_t recovered_slot() const override { return 0; }
     [[nodiscard]] Declaration declared(std::uint32_t /*replica*/) const override { return {}; }
     [[nodiscard]] bool caught_up_once(std::uint32_t /*replica*/) const override { return false; }
-    [[nodiscard]] bool is_vacant(std::uint32_t /*replica*/) const override { return false; }
+    [[nodiscard]] std::uint64_t ousted_slot(std::uint32_t /*replica*/) const override { return 0; }
     [[nodiscard]] std::optional<Declaration> declaring() const override { return std::nullopt; }
     [[nodiscard]] bool published_without(SnapshotId /*snapshot*/, const Digest& /*submission*/) const override {
       return false;

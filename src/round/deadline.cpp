@@ -417,17 +417,20 @@ void Deadline::refuse_if_cut_off() {
   if (!is_center_cut_off()) {
     cut_doubted_at_ = now;
     ask_siblings();
-  } else if (now - quorum_seen_at_ > alone_after && now - alone_after / 2 > cut_doubted_at_) {
+    return;
+  }
+  was_center_cut_off_ = true;
+  if (now - quorum_seen_at_ > alone_after && now - alone_after / 2 > cut_doubted_at_) {
     refuse_alone();
   }
 }
 
 // Links that return just before a lone refusal was due leave the ledger too little of the promised time. With a center
-// away, it would give the same reason.
+// away, it would give the same reason. In a crowd, links return too slowly to tell a center that is away.
 void Deadline::refuse_if_back_too_late() {
   const auto is_away = [this](const Center& center) { return site_.liveness.surely_away(center); };
-  if (cut_off_at_ > at_ && site_.runtime.now() - at_ > longest_wait_for_the_ledger && !is_superseded() &&
-      std::ranges::any_of(site_.membership.centers, is_away)) {
+  if (was_center_cut_off_ && !is_in_a_crowd() && site_.runtime.now() - at_ > longest_wait_for_the_ledger &&
+      !is_superseded() && std::ranges::any_of(site_.membership.centers, is_away)) {
     is_overdue_at(site_.center()) ? refuse_alone() : ask_siblings();
   }
 }

@@ -125,6 +125,7 @@ class Deadline {
   Instant quorum_seen_at_;
   Instant cut_off_at_ = Instant::min();  ///< The deadline, or the last time without a quorum since.
   Instant cut_doubted_at_ = Instant::min();
+  bool was_center_cut_off_ = false;
   Instant surveys_until_ = Instant::min();
   Instant inquiry_heard_at_ = Instant::min();
   Instant siblings_asked_at_ = Instant::min();

@@ -19,5 +19,6 @@ is given up, and not at the next review, made 104 of those 160 late. That was no
 
 **The explanation, and a further cure.** A run is in time if the links return late, since each center then refuses alone. The late runs are those whose links
 return just before that, and leave the ledger too little time. So earlier links made more of them. Now a center that was cut off after the deadline, and still finds
-another center away at 3 s, refuses alone though it has a quorum again. Of 100 seeds with the hub paused on a hundredth of a core, 2 are late in place of 9.
-Waits of 2.6 and 3.3 s gave the same two, which were not traced.
+another center away at 3 s, refuses alone though it has a quorum again. Of 100 seeds with the hub paused on a hundredth of a core, 4 are late in place of 9.
+Those were not traced. A first form went by one replica's own lost quorum, and left 2 late, with a wait of 2.6, 3 or 3.3 s alike. But `HealedMinority` showed that a
+minority whose links had just returned then refused for its whole center. So the center must have been found cut off, and crowds are left out.
