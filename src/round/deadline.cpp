@@ -229,6 +229,11 @@ void Deadline::receive(ReplicaId from, const peer::TimeoutReport& timeout_report
   if (!timeout_report.in_time()) {
     overdue_replicas_.insert(from);
   }
+  siblings_that_miss_a_center_.erase(from);
+  if (from.center == site_.self.center && !timeout_report.away_now().empty() &&
+      site_.runtime.now() - longest_wait_for_word >= at_) {
+    siblings_that_miss_a_center_.insert(from);
+  }
 }
 
 bool Deadline::is_in_a_crowd() const {
@@ -356,7 +361,7 @@ void Deadline::tick(Outlook outlook) {
   cut_off_at_ = outlook.quorum_reachable ? std::max(cut_off_at_, at_) : now;
   if (outlook.quorum_reachable) {
     quorum_seen_at_ = now;
-    refuse_if_back_too_late();
+    refuse_if_ledger_is_late();
   } else if (now >= at() && !is_overdue_at(site_.center())) {
     cut_doubted_at_ = now;
     ask_siblings();
@@ -425,13 +430,21 @@ void Deadline::refuse_if_cut_off() {
   }
 }
 
-// Links that return just before a lone refusal was due leave the ledger too little of the promised time. With a center
-// away, it would give the same reason. In a crowd, links return too slowly to tell a center that is away.
-void Deadline::refuse_if_back_too_late() {
+// Links that return late, or rival proposals on slow machines, can keep the ledger past the promised time. If most of
+// this center finds another away, the ledger would give the same reason. A crowd's links return too slowly to tell
+// that.
+void Deadline::refuse_if_ledger_is_late() {
+  const Duration overdue = site_.runtime.now() - at_;
   const auto is_away = [this](const Center& center) { return site_.liveness.surely_away(center); };
-  if (was_center_cut_off_ && !is_in_a_crowd() && site_.runtime.now() - at_ > longest_wait_for_the_ledger &&
-      !is_superseded() && std::ranges::any_of(site_.membership.centers, is_away)) {
-    is_overdue_at(site_.center()) ? refuse_alone() : ask_siblings();
+  if (overdue < longest_wait_for_word || lone_refusal_ != LoneRefusal::none || is_in_a_crowd() || is_superseded() ||
+      std::ranges::none_of(site_.membership.centers, is_away)) {
+    return;
+  }
+  const bool is_agreed = was_center_cut_off_ || siblings_that_miss_a_center_.size() >= site_.center().majority();
+  if (!is_agreed || !is_overdue_at(site_.center())) {
+    ask_siblings();
+  } else if (overdue > longest_wait_for_the_ledger) {
+    refuse_alone();
   }
 }
 

@@ -96,7 +96,7 @@ class Deadline {
   void await_a_center();
   void ask_siblings();
   void refuse_if_cut_off();
-  void refuse_if_back_too_late();
+  void refuse_if_ledger_is_late();
   void refuse_alone();
   void withdraw_another_reason();
   void resolve_doubts();
@@ -126,6 +126,7 @@ class Deadline {
   Instant cut_off_at_ = Instant::min();  ///< The deadline, or the last time without a quorum since.
   Instant cut_doubted_at_ = Instant::min();
   bool was_center_cut_off_ = false;
+  std::set<ReplicaId> siblings_that_miss_a_center_;  ///< This replica too. By reports from well past the deadline.
   Instant surveys_until_ = Instant::min();
   Instant inquiry_heard_at_ = Instant::min();
   Instant siblings_asked_at_ = Instant::min();

@@ -22,3 +22,7 @@ return just before that, and leave the ledger too little time. So earlier links 
 another center away at 3 s, refuses alone though it has a quorum again. Of 100 seeds with the hub paused on a hundredth of a core, 4 are late in place of 9.
 Those were not traced. A first form went by one replica's own lost quorum, and left 2 late, with a wait of 2.6, 3 or 3.3 s alike. But `HealedMinority` showed that a
 minority whose links had just returned then refused for its whole center. So the center must have been found cut off, and crowds are left out.
+
+That form failed the test again after the next change of the probes, on a run with no cut after the deadline, in which five proposers duelled. So it is also
+enough that most of the center's replicas report another center as away. Of 150 seeds, 5 are late by the first ground alone, 7 by the second, and 4 by both.
+In those, siblings take 0.7 s to answer each other. The guarantees' row on a shortage of CPU covers them, but the test can still fall on one.
