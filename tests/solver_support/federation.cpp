@@ -13,6 +13,7 @@
 #include "solver/controls/outer_loops.hpp"
 #include "solver/islands/area_owner.hpp"
 #include "solver/islands/outage_driver.hpp"
+#include "solver/round_keys.hpp"
 #include "solver/side_by_side.hpp"
 #include "solver_support/parallel.hpp"
 
@@ -66,7 +67,7 @@ FindDetail finder(const std::map<AnswerId, center::Detail>& details, std::deque<
 OutageKey key_of_next_round(OutageKey earlier, std::uint64_t id) {
   std::uint64_t key = 0;
   std::memcpy(&key, Digest::of(fmt::format("{} {}", raw(earlier), id)).bytes().data(), sizeof key);
-  return OutageKey{key};
+  return OutageKey{(key & ~inherited_key_bits) | (raw(earlier) & inherited_key_bits)};
 }
 
 PerCenter<grid::Model> models_of(const grid::Grid& whole, std::span<const grid::Outage> outages,
