@@ -223,8 +223,8 @@
 - [A link with a token does nothing in a tab that is already open](clients/token-link-ignored-by-an-open-tab.md)
 - [A trend joined two different lines](clients/trend-joins-two-different-lines.md)
 - [The trend of a retired line was not found](clients/trend-of-retired-equipment-is-not-found.md)
-- [Two first writes without a rank were both confirmed](clients/two-first-writes-without-a-rank-both-confirm.md)
 - [A turned line lost its acknowledgement](clients/turned-line-loses-its-acknowledgement.md)
+- [Two first writes without a rank were both confirmed](clients/two-first-writes-without-a-rank-both-confirm.md)
 - [`until` skipped solutions that were measured out of order](clients/until-skips-solutions-measured-out-of-order.md)
 - [The upgrade acknowledged what a late estimate had raised](clients/upgrade-acknowledges-what-a-late-estimate-raised.md)
 - [A center's vanished load gave its neighbours no caution](clients/vanished-load-gives-neighbours-no-caution.md)
@@ -776,6 +776,7 @@
 - [The peers' port opened at every address](network/peer-port-opens-at-every-address.md)
 - [A slow hub kept all the traffic](network/slow-hub-keeps-all-traffic.md)
 - [A link with 100 ms of delay passed for overload](network/slow-link-passes-for-overload.md)
+- [A slow replica took work again before it was known to be slow](network/slow-replica-returns-before-it-is-known.md)
 - [Replicas that had been slowed together forgave each other late](network/slowed-replicas-forgive-each-other-late.md)
 - [A small federation waited too long for its hubs](network/small-federation-waits-for-its-hubs.md)
 - [Sound peers were called malformed](network/sound-peers-called-malformed.md)

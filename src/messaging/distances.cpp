@@ -9,6 +9,8 @@ namespace {
 
 /// A pause brings two: the silence, and the reply that ends it.
 constexpr int strikes_until_sure = 3;
+/// Replies that one pause or one lost packet has held up come closer together than this.
+constexpr Duration burst_span = std::chrono::milliseconds(300);
 
 }  // namespace
 
@@ -51,7 +53,7 @@ Distances::Finding Distances::replied(ReplicaId replica, Instant sent_at, Durati
   }
   Peer& peer = peers_.at(replica);
   const Instant now = context_.runtime.now();
-  peer.last_delay = now - sent_at;
+  const Duration previous_delay = std::exchange(peer.last_delay, now - sent_at);
   peer.queued = queued;
   if (!trails_its_center(replica, peer.last_delay)) {
     peer.counts_from = sent_at;
@@ -59,7 +61,11 @@ Distances::Finding Distances::replied(ReplicaId replica, Instant sent_at, Durati
     peer.distant = false;
     return {.passing_delay = std::exchange(peer.silence, {})};
   }
-  if (sent_at < peer.counts_from) {
+  // What a pause held up comes at once, each reply less late than the last. A slow link keeps them apart and as late,
+  // which shows a whole round trip before the reply to a new probe could.
+  const bool is_steadily_late = peer.strikes == strikes_until_sure - 1 && now - burst_span > peer.counts_from &&
+                                peer.last_delay > previous_delay - burst_span / 4;
+  if (sent_at < peer.counts_from && !is_steadily_late) {
     return {};
   }
   const bool was_sure = surely_distant(replica);
