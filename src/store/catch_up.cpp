@@ -16,6 +16,8 @@ constexpr Duration watch_interval = std::chrono::milliseconds(100);
 constexpr Duration absent_after = std::chrono::seconds(2);
 constexpr Duration retry_interval = std::chrono::milliseconds(500);
 constexpr Duration spared_retry_interval = std::chrono::seconds(2);
+/// In all of a start, since a sibling whose disk hangs is heard too.
+constexpr Duration longest_wait_for_logs = std::chrono::seconds(10);
 constexpr std::size_t wants_per_survey = 512;
 constexpr std::size_t copies_at_once = 8;
 /// The snapshot in flight needs the link too.
@@ -219,6 +221,15 @@ void CatchUp::copy(Wants wants, const std::string& survey_after) {
   // All that a silent sibling holds has looked scarce, and on a slow link a sibling is often silent for a while.
   if (a_sibling_has_returned()) {
     begin_again(watch_interval);
+    return;
+  }
+  // One that is heard again needs the link for its log.
+  const Present now = present();
+  const auto is_new = [this](std::uint32_t sibling) { return !present_.contains(sibling); };
+  if (waited_for_logs_ < longest_wait_for_logs && std::ranges::any_of(std::views::keys(now), is_new)) {
+    waited_for_logs_ += watch_interval;
+    context_.runtime.after(watch_interval,
+                           [this, wants = std::move(wants), survey_after] { copy(wants, survey_after); });
     return;
   }
   const std::size_t count = std::min(wants.size(), context_.healthy ? copies_while_voting : copies_at_once);

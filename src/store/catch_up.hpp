@@ -75,6 +75,7 @@ class CatchUp {
   Proof proof_;
   std::vector<Duration> silence_;  ///< By replica.
   Instant watched_at_;
+  Duration waited_for_logs_{};
   Stage stage_ = Stage::idle;
   Present present_;
   bool defers_history_ = false;

@@ -65,6 +65,25 @@ TEST(SlowLink, AnEmptyDiskStopsCopyingForASiblingThatWasOnlySilent) {
   EXPECT_LT(copied(), snapshots / 2);
 }
 
+TEST(SlowLink, AnEmptyDiskStopsCopyingBeforeItHasReadTheWholeLogOfThatSibling) {
+  SimulatedCenter center({});
+  ASSERT_TRUE(center.start_all());
+  constexpr int snapshots = 1200;
+  for (int snapshot = 1; snapshot <= snapshots; ++snapshot) {
+    center.publish(snapshot);
+  }
+  center.world.run_for(5s);
+  center.machine(1).pause();
+  center.restart_with(2, {});
+  const auto copied = [&] { return center.world.counted("blob_copied_before_healthy"); };
+  center.world.conditions().within_center = {50ms, 51ms};
+  ASSERT_TRUE(center.world.run_until([&] { return copied() > 0; }, 20s));
+  center.network.throttle(SimulatedCenter::id(1), bytes_per_s / 2);
+  center.machine(1).resume();
+  EXPECT_TRUE(center.await_healthy(2, 60s));
+  EXPECT_LT(copied(), snapshots / 2);
+}
+
 TEST(SlowLink, ALongReplyThatIsLostIsSentAgain) {
   SimulatedCenter center({});
   ASSERT_TRUE(center.start_all());

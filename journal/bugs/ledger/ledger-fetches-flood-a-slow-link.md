@@ -40,3 +40,9 @@ ledger was the suspect, and was innocent. Of 150 such starts, with each connecti
 - **The survey never left**, since [dropped packets stayed in flight](../network/dropped-packets-stay-in-flight.md).
 
 With both cured, 96 of 96 such starts were healthy within 28 s and 790 kB.
+
+It came back, in 2 of 27 starts. The sibling counted as back only once its whole log had been read, and the copies kept
+that log off the link. Now no copy begins while a sibling is heard again and not yet counted, for at most 10 s in all of
+a start, since one whose disk hangs is heard too. Counting it from the first page of its log was tried first, and still
+copied 640 of 1,200 blobs. Test: `SlowLink.AnEmptyDiskStopsCopyingBeforeItHasReadTheWholeLogOfThatSibling`, in which
+1,056 were copied before and 312 are now.
