@@ -258,6 +258,7 @@
 - [A second reading of spans, anchors and the moved tests](testing/second-reading-of-spans-and-anchors.md): Do the shortcuts that came after `f227f93` keep the verdicts right, and are the tests as strict as before?
 - [A second reading of the tests that the last cures changed](testing/second-reading-of-the-last-cures.md): Was the old test or oracle wrong, and is the new one as strict?
 - [Separate machines](testing/separate-machines.md): What does a snapshot take when each center has its own cores, 40 ms and 100 Mbit/s from the others?
+- [The speed of 0.10.0](testing/speed-of-0-10-0.md): Where real centers wait, how far that is from the limit, and what fewer round trips gained beside 0.9.0.
 - [The speed of 0.9.0](testing/speed-of-0-9-0.md): The release beside 0.8.0 and the first version, on the known studies and on five that nothing was tuned to. It is 1.2 to 6 times as fast as 0.8.0, and misses most of what was asked.
 - [Speed on fresh studies](testing/speed-on-fresh-studies.md): How fast is 0.7.0 on studies that nothing was tuned to, beside 0.6.0, the first version and lightsim2grid?
 - [Running the Python tests side by side, and keeping open bugs in them](testing/tests-side-by-side.md)
