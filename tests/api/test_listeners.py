@@ -49,7 +49,7 @@ def test_http_outlasts_its_name_through_an_amendment_and_then_follows_it(program
 
 @in_namespaces
 def test_the_peers_port_is_open_only_at_the_chartered_address_unless_that_is_a_gateways(program, tmp_path):
-    own, office, gateway = "10.77.0.1", "10.88.0.1", "10.99.0.1"
+    own, office, gateway = "10.66.0.1", "10.88.0.1", "10.99.0.1"
     for address in own, office:
         subprocess.run(["ip", "address", "add", f"{address}/32", "dev", "lo"], check=True)
     study = Network().write(tmp_path / "study")

@@ -2,7 +2,7 @@
 
 `peer-port-opens-at-every-address`. A model that tested 0.9.0 found it.
 
-**How it showed.** A replica that was chartered at 10.77.0.1 also took connections at its machine's address in an office network, and the manual did not say so.
+**How it showed.** A replica that was chartered at 10.66.0.1 also took connections at its machine's address in an office network, and the manual did not say so.
 Replicas at three addresses of one machine could not have one port.
 
 **Cause.** `listen_for_peers` took every address unless the replica's was loopback, for the sake of gateways.
