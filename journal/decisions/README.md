@@ -152,6 +152,7 @@
 
 ## Runtime
 
+- [A bound on free pages](runtime/a-bound-on-free-pages.md): How many free pages does a replica keep, and which?
 - [A full machine](runtime/a-full-machine.md): Why does a snapshot seem to cost twice as much in the cluster as in one process?
 - [A heap on huge pages](runtime/a-heap-on-huge-pages.md): Where do the solver's long vectors come from?
 - [An agreed clock](runtime/an-agreed-clock.md): What does a replica with a wrong clock take for the time?

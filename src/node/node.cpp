@@ -10,7 +10,6 @@
 #include "node/host.hpp"
 #include "node/identity/certificates.hpp"
 #include "node/maintenance/backup.hpp"
-#include "node/runtime/block_cache.hpp"
 #include "node/runtime/limits.hpp"
 #include "node/settings/layout.hpp"
 #include "round/solve_host.hpp"
@@ -137,7 +136,6 @@ Node::Node(NodeConfig config, store::RowsFailed rows_failed)
   for (const peer::Approval& approval : replica_.ledger().approvals_by(config_.self.center)) {
     trust_if_pending(approval.amendment());
   }
-  watch_long_snapshots({}, 0);
 }
 
 void Node::allow_writes_once_active() {
@@ -252,35 +250,6 @@ bool Node::send_to_sibling(ReplicaId sibling, const center::AccessMessage& messa
   return true;
 }
 
-void Node::review_heap() {
-  // By then the snapshot's memory has been freed, and its solution read.
-  constexpr auto delay = std::chrono::milliseconds(50);
-  Task tidy = [sharers = config_.replicas_on_host] {
-    empty_block_cache();
-    trim_heap_to_its_share(sharers);
-  };
-  if (heap_.is_swollen(resident_bytes())) {
-    metrics_.count("heap_trimmed");
-    tidy = trim_heap;
-  }
-  runtime_.after(delay, [this, tidy] { runtime_.compute(Urgency::background, tidy, [] {}); });
-}
-
-void Node::watch_long_snapshots(SnapshotId oldest, int seconds) {
-  // Replicas meet their worst outages at different times, and would each keep what that took. So all on a machine
-  // together keep only this part of its memory free. A job in the background would wait until the snapshot has ended.
-  constexpr unsigned parts = 8;
-  constexpr int least_seconds = 2;
-  runtime_.after(std::chrono::seconds(1), [=, this] {
-    const std::vector<round::Pending> pending = replica_.rounds().all_pending();
-    const SnapshotId now = pending.empty() ? SnapshotId{} : pending.front().snapshot;
-    const int age = !pending.empty() && now == oldest ? seconds + 1 : 0;
-    const Task go_on = [=, this] { watch_long_snapshots(now, age); };
-    const Task trim = [sharers = parts * config_.replicas_on_host] { trim_heap_to_its_share(sharers); };
-    age >= least_seconds ? runtime_.compute(Urgency::critical, trim, go_on) : go_on();
-  });
-}
-
 void Node::watch_lifetimes() {
   runtime_.after(std::chrono::seconds(1), [this] {
     certificates_.review_lifetimes();
@@ -337,7 +306,7 @@ Replica::Observer Node::reporter() {
               forecast_.sample(runtime_.now(), *room);
             }
             log_timeline(timeline);
-            review_heap();
+            heap_.after_snapshot();
           },
       .counted = [this](std::string_view event) { metrics_.count(event); },
       .histories_compared =

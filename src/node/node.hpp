@@ -56,20 +56,17 @@ class Node {
   [[nodiscard]] Replica::Observer reporter();
   bool send_to_sibling(ReplicaId sibling, const center::AccessMessage& message);
   void allow_writes_once_active();
-  void review_heap();
   void watch_lifetimes();
   /// A start can be over before a running sibling has connected. So one that has not stopped is given `patience`.
   void retire_absent_keys(Duration patience);
-  /// Once a second. `oldest` was pending the last time, and had been so for `seconds`.
-  void watch_long_snapshots(SnapshotId oldest, int seconds);
 
   NodeConfig config_;
   SeatFile seat_file_{config_};
   Metrics metrics_;
   KnownCertificates certificates_;
   ThreadedRuntime runtime_;
+  HeapKeeper heap_{runtime_, config_.replicas_on_host};
   DiskForecast forecast_;
-  HeapWatch heap_;
   store::ArchiveReader archive_;
   store::WriteHold hold_{"ledger/"};
   std::unique_ptr<Disk> disk_;

@@ -9,5 +9,5 @@ target_link_libraries(solve_study PRIVATE tieline_solver_support CLI11::CLI11)
 if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
   set(heap ${PROJECT_SOURCE_DIR}/src/node/runtime)
   target_sources(solve_study PRIVATE ${PROJECT_SOURCE_DIR}/src/cli/operator_new.cpp
-    ${heap}/small_blocks.cpp ${heap}/block_cache.cpp ${heap}/large_blocks.cpp)
+    ${heap}/small_blocks.cpp ${heap}/block_cache.cpp ${heap}/large_blocks.cpp ${heap}/huge_pages.cpp)
 endif()

@@ -11,16 +11,69 @@
 #include "node/runtime/limits.hpp"
 
 namespace tieline::node {
+namespace {
 
-bool HeapWatch::is_swollen(std::size_t resident_bytes) {
-  // Like snapshots differ by less than this.
-  constexpr double slack = 1.5;
-  constexpr double growth = 1.2;
-  const auto resident = static_cast<double>(resident_bytes);
-  usual_bytes_ = std::min(usual_bytes_, resident);
-  const bool is_swollen = resident > slack * usual_bytes_;
-  usual_bytes_ *= is_swollen ? growth : 1;
-  return is_swollen;
+/// The replicas of a machine share the first, but each may keep the second.
+constexpr std::size_t free_bytes_of_a_machine = std::size_t{2} << 30;
+constexpr std::size_t free_bytes_of_a_replica = 96 << 20;
+/// Together they keep no more than one such part of the memory that is available.
+constexpr std::size_t parts_of_available = 4;
+
+}  // namespace
+
+HeapBound::HeapBound(unsigned replicas_on_host, std::size_t available_bytes)
+    : replicas_on_host_(replicas_on_host), most_free_bytes_(most_free_of(available_bytes)) {}
+
+std::size_t HeapBound::most_free_of(std::size_t available_bytes) const {
+  return std::min(std::max(free_bytes_of_a_machine / replicas_on_host_, free_bytes_of_a_replica),
+                  available_bytes / parts_of_available / replicas_on_host_);
+}
+
+void HeapBound::note_snapshot(std::size_t peak_bytes, PageCounts now, std::size_t available_bytes) {
+  most_free_bytes_ = most_free_of(available_bytes);
+  // Like snapshots differ by less than a quarter.
+  level_bytes_ = std::min(peak_bytes + peak_bytes / 4, now.used + most_free_bytes_);
+}
+
+std::size_t HeapBound::kept_bytes(PageCounts now) const {
+  return std::min(level_bytes_, now.used + most_free_bytes_);
+}
+
+HeapKeeper::HeapKeeper(Runtime& runtime, unsigned replicas_on_host)
+    : runtime_(runtime), bound_(replicas_on_host, available_bytes()) {
+  sweep();
+}
+
+void HeapKeeper::after_snapshot() {
+  // By then the snapshot's memory has been freed.
+  constexpr auto delay = std::chrono::milliseconds(50);
+  constexpr std::size_t much_in_c_heap = 32 << 20;
+  runtime_.after(delay, [this] {
+    const auto next = std::make_shared<HeapBound>(bound_);
+    const auto tidy = [next] {
+      empty_block_cache();
+      next->note_snapshot(take_peak_of_pages(), count_pages(), available_bytes());
+      release_free_pages(next->kept_bytes(count_pages()));
+      trim_c_heap(much_in_c_heap);
+    };
+    runtime_.compute(Urgency::background, tidy, [this, next] { bound_ = *next; });
+  });
+}
+
+// A long list goes through stages, and its replicas are at their peaks at different times.
+void HeapKeeper::sweep() {
+  constexpr auto short_gap = std::chrono::milliseconds(200);
+  constexpr auto long_gap = std::chrono::milliseconds(1000);
+  const PageCounts now = count_pages();
+  const std::size_t kept_bytes = bound_.kept_bytes(now);
+  if (now.free == 0 || now.used + now.free < kept_bytes + huge_page_bytes) {
+    runtime_.after(long_gap, [this] { sweep(); });
+    return;
+  }
+  // A job in the background would wait until the snapshot has ended.
+  runtime_.compute(
+      Urgency::critical, [kept_bytes] { release_stale_pages(kept_bytes); },
+      [=, this] { runtime_.after(short_gap, [this] { sweep(); }); });
 }
 
 std::size_t resident_bytes() {
@@ -31,21 +84,12 @@ std::size_t resident_bytes() {
   return (resident - of_files) * static_cast<std::size_t>(sysconf(_SC_PAGESIZE));
 }
 
-void trim_heap() {
-  empty_block_cache();
-  release_free_pages();
-  malloc_trim(0);
-}
-
-void trim_heap_if_much_is_free(std::size_t much_bytes) {
-  if (const struct mallinfo2 heap = mallinfo2();
-      resident_bytes() > heap.uordblks + heap.hblkhd + large_bytes_in_use() + much_bytes) {
-    trim_heap();
+void trim_c_heap(std::size_t much_bytes) {
+  const struct mallinfo2 heap = mallinfo2();
+  const PageCounts pages = count_pages();
+  if (resident_bytes() > heap.uordblks + heap.hblkhd + pages.used + pages.free + much_bytes) {
+    malloc_trim(0);
   }
-}
-
-void trim_heap_to_its_share(unsigned replicas_on_host) {
-  trim_heap_if_much_is_free(available_bytes() / replicas_on_host);
 }
 
 }  // namespace tieline::node

@@ -1,30 +1,52 @@
 #pragma once
 
+// The heap keeps free pages, so that the next snapshot need not fault them in. But replicas combine, lead or meet their
+// hard outages at different times, and would each keep the most that it ever took. See
+// journal/decisions/runtime/a-bound-on-free-pages.md.
+
 #include <cstddef>
 #include <limits>
 
+#include "base/ports.hpp"
+#include "node/runtime/huge_pages.hpp"
+
 namespace tieline::node {
 
-/// The heap keeps its free pages, so that the next snapshot need not fault them in. But a replica combines, leads or
-/// meets a hard outage only now and then, and would keep the most that it ever took. This says when to give that back.
-class HeapWatch {
+/// How many bytes of the heap's pages may stay resident.
+class HeapBound {
  public:
-  /// After a snapshot. A need that lasts becomes the usual one within a few.
-  bool is_swollen(std::size_t resident_bytes);
+  HeapBound(unsigned replicas_on_host, std::size_t available_bytes);
+
+  /// A snapshot has ended, which used `peak_bytes` of pages at once.
+  void note_snapshot(std::size_t peak_bytes, PageCounts now, std::size_t available_bytes);
+  [[nodiscard]] std::size_t kept_bytes(PageCounts now) const;
 
  private:
-  double usual_bytes_ = std::numeric_limits<double>::infinity();
+  [[nodiscard]] std::size_t most_free_of(std::size_t available_bytes) const;
+
+  unsigned replicas_on_host_;
+  std::size_t most_free_bytes_;
+  std::size_t level_bytes_ = std::numeric_limits<std::size_t>::max();
+};
+
+/// Holds the heap to that, from its construction on. It belongs to the protocol thread.
+class HeapKeeper {
+ public:
+  HeapKeeper(Runtime& runtime, unsigned replicas_on_host);
+
+  void after_snapshot();
+
+ private:
+  void sweep();
+
+  Runtime& runtime_;
+  HeapBound bound_;
 };
 
 /// Of this process, without its files. 0 if the system does not say.
 std::size_t resident_bytes();
-/// Gives the heap's free pages back to the system. Other threads wait for their allocations meanwhile.
-void trim_heap();
-/// The same, if they exceed that. A long list of outages goes through stages, and what its first batches have freed
-/// is in pieces too small for its seal.
-void trim_heap_if_much_is_free(std::size_t much_bytes);
-/// The same, if they exceed this replica's share of the memory that is available. What is given back must be faulted
-/// in again, which pays only if others lack it.
-void trim_heap_to_its_share(unsigned replicas_on_host);
+/// Gives back the free pages of the C library's heap, which the libraries in C use, if they exceed that. Other threads
+/// wait for their `malloc` meanwhile.
+void trim_c_heap(std::size_t much_bytes);
 
 }  // namespace tieline::node

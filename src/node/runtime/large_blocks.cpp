@@ -1,12 +1,10 @@
 #include "node/runtime/large_blocks.hpp"
 
 #include <pthread.h>
-#include <sys/mman.h>
 
 #include <array>
 #include <cstdint>
 #include <cstdlib>
-#include <memory>
 #include <mutex>
 #include <new>
 #include <utility>
@@ -14,15 +12,15 @@
 namespace tieline::node {
 namespace {
 
-constexpr std::size_t huge_page_bytes = 2 << 20;
-constexpr std::size_t region_bytes = 64 << 20;
+constexpr std::size_t region_bytes = HugePages::region_bytes;
 /// The C library maps a larger block by itself, and unmaps it as soon as it is free.
-constexpr std::size_t most_bytes = region_bytes / 2;
+constexpr std::size_t most_bytes = 32 << 20;
 
 /// A region is a row of blocks. No two neighbours are free.
 struct Block {
   std::uint32_t bytes = 0;           ///< With the header.
   std::uint32_t previous_bytes = 0;  ///< 0 for a region's first.
+  HugePages::Region region = 0;
   std::uint8_t heap = 0;
   bool is_last = false;
   bool is_free = false;
@@ -52,15 +50,18 @@ std::size_t list_of(const Block& block) {
   return large_class_of(block.bytes - header_bytes + 1).index - 1;
 }
 
+constinit std::mutex mutex;
+/// A block in use occupies the header that follows it too, and the first header of a region stays occupied. So no
+/// header lies on a free page.
+constinit HugePages pages;
+
 Block* map_region(std::uint8_t heap) {
-  std::size_t room = region_bytes + huge_page_bytes;
-  void* region = mmap(nullptr, room, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (region == MAP_FAILED) {
+  const std::optional<HugePages::Region> region = pages.map_region();
+  if (!region) {
     return nullptr;
   }
-  madvise(region, room, MADV_HUGEPAGE);
-  return new (std::align(huge_page_bytes, region_bytes, region, room))
-      Block{.bytes = region_bytes, .heap = heap, .is_last = true};
+  pages.occupy(*region, pages.start_of(*region), sizeof(Block));
+  return new (pages.start_of(*region)) Block{.bytes = region_bytes, .region = *region, .heap = heap, .is_last = true};
 }
 
 class FreeLists {
@@ -89,21 +90,41 @@ class FreeLists {
     filled_[list / word_bits] |= std::uint64_t{1} << list % word_bits;
   }
 
-  /// One of the smallest that serve this class, or null.
+  /// One of the smallest that serve this class, or null. A larger one is better, if that spares a fault.
   Block* take(SizeClass least) {
-    std::uint64_t mask = ~std::uint64_t{0} << least.index % word_bits;
-    for (std::size_t word = least.index / word_bits; word < filled_.size(); ++word, mask = ~std::uint64_t{0}) {
+    Block* const smallest = first_from(least.index);
+    Block* const resident = find_resident(smallest, header_bytes + least.bytes);
+    Block* const block = resident != nullptr ? resident : smallest;
+    if (block != nullptr) {
+      remove(*block);
+    }
+    return block;
+  }
+
+ private:
+  static constexpr std::size_t word_bits = 64;
+
+  [[nodiscard]] Block* first_from(std::size_t list) const {
+    std::uint64_t mask = ~std::uint64_t{0} << list % word_bits;
+    for (std::size_t word = list / word_bits; word < filled_.size(); ++word, mask = ~std::uint64_t{0}) {
       if (const std::uint64_t lists = filled_[word] & mask; lists != 0) {
-        Block* const block = firsts_[word * word_bits + std::countr_zero(lists)];
-        remove(*block);
-        return block;
+        return firsts_[word * word_bits + std::countr_zero(lists)];
       }
     }
     return nullptr;
   }
 
- private:
-  static constexpr std::size_t word_bits = 64;
+  /// The first from `block` on that begins with so many resident bytes. The search costs less than one fault.
+  [[nodiscard]] Block* find_resident(Block* block, std::size_t bytes) const {
+    constexpr int most_tries = 128;
+    for (int tries = 0; block != nullptr && tries < most_tries; ++tries) {
+      if (pages.are_resident(block->region, block->at(0), bytes)) {
+        return block;
+      }
+      block = block->next_free != nullptr ? block->next_free : first_from(list_of(*block) + 1);
+    }
+    return nullptr;
+  }
 
   void remove(Block& block) {
     const std::size_t list = list_of(block);
@@ -121,7 +142,6 @@ class FreeLists {
   std::array<std::uint64_t, (list_count + word_bits - 1) / word_bits> filled_{};
 };
 
-constinit std::mutex mutex;
 /// What outlasts a snapshot is mostly small. Among the long vectors, each such block would keep a huge page mapped.
 constexpr std::size_t most_bytes_in_first_heap = 8 << 10;
 constinit std::array<FreeLists, 2> heaps;
@@ -130,6 +150,17 @@ constinit std::size_t bytes_in_use = 0;
 // A child of `fork` must not find the heap locked by a thread that it lacks.
 [[maybe_unused]] const int fork_handlers =
     pthread_atfork([] { mutex.lock(); }, [] { mutex.unlock(); }, [] { mutex.unlock(); });
+
+void release(std::size_t kept_bytes, bool spares_recent) {
+  std::unique_lock lock(mutex);
+  for (HugePages::Region region = pages.region_count(); region-- > 0;) {
+    while (pages.release_some(region, kept_bytes, spares_recent)) {
+      lock.unlock();
+      lock.lock();
+    }
+    pages.forget_recent(region);
+  }
+}
 
 }  // namespace
 
@@ -149,10 +180,12 @@ void* take_large_block(std::size_t bytes) noexcept {
   if (block->bytes >= needed + least_block_bytes) {
     heaps[heap].add(new (block->at(needed)) Block{.bytes = std::exchange(block->bytes, needed) - needed,
                                                   .previous_bytes = needed,
+                                                  .region = block->region,
                                                   .heap = heap,
                                                   .is_last = std::exchange(block->is_last, false)});
   }
   bytes_in_use += block->bytes;
+  pages.occupy(block->region, block->at(0), block->bytes + sizeof(Block));
   return block->at(header_bytes);
 }
 
@@ -164,6 +197,7 @@ void free_large_block(void* block, std::size_t bytes) noexcept {
   auto* const whole = reinterpret_cast<Block*>(static_cast<std::byte*>(block) - header_bytes);
   const std::scoped_lock lock(mutex);
   bytes_in_use -= whole->bytes;
+  pages.vacate(whole->region, whole->at(0), whole->bytes + sizeof(Block));
   heaps[whole->heap].add(whole);
 }
 
@@ -172,26 +206,22 @@ std::size_t large_bytes_in_use() noexcept {
   return bytes_in_use;
 }
 
-// The blocks count as taken meanwhile, so that no other thread waits for the system.
-void release_free_pages() noexcept {
-  Block* taken = nullptr;
-  std::unique_lock lock(mutex);
-  for (FreeLists& heap : heaps) {
-    while (Block* const block = heap.take(large_class_of(huge_page_bytes))) {
-      block->next_free = std::exchange(taken, block);
-    }
-  }
-  while (taken != nullptr) {
-    lock.unlock();
-    void* first = taken->at(sizeof(Block));
-    if (std::size_t room = taken->bytes - sizeof(Block);
-        std::align(huge_page_bytes, huge_page_bytes, first, room) != nullptr) {
-      madvise(first, room - room % huge_page_bytes, MADV_DONTNEED);
-    }
-    lock.lock();
-    Block* const block = std::exchange(taken, taken->next_free);
-    heaps[block->heap].add(block);
-  }
+PageCounts count_pages() noexcept {
+  const std::scoped_lock lock(mutex);
+  return pages.counts();
+}
+
+std::size_t take_peak_of_pages() noexcept {
+  const std::scoped_lock lock(mutex);
+  return pages.take_peak();
+}
+
+void release_free_pages(std::size_t kept_bytes) noexcept {
+  release(kept_bytes, false);
+}
+
+void release_stale_pages(std::size_t kept_bytes) noexcept {
+  release(kept_bytes, true);
 }
 
 }  // namespace tieline::node

@@ -8,6 +8,8 @@
 #include <bit>
 #include <cstddef>
 
+#include "node/runtime/huge_pages.hpp"
+
 namespace tieline::node {
 
 struct SizeClass {
@@ -30,7 +32,12 @@ void* take_large_block(std::size_t bytes) noexcept;
 void free_large_block(void* block, std::size_t bytes) noexcept;
 /// Without the very largest, which are the C library's.
 std::size_t large_bytes_in_use() noexcept;
-/// Gives the system back every huge page that is wholly free.
-void release_free_pages() noexcept;
+PageCounts count_pages() noexcept;
+/// The most bytes of pages that were in use at once since the last call.
+std::size_t take_peak_of_pages() noexcept;
+/// Gives free pages back to the system, until only `kept_bytes` of all pages are resident.
+void release_free_pages(std::size_t kept_bytes = 0) noexcept;
+/// The same, of those that have been free ever since the last call.
+void release_stale_pages(std::size_t kept_bytes) noexcept;
 
 }  // namespace tieline::node
