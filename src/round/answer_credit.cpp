@@ -3,11 +3,11 @@
 namespace tieline::round {
 namespace {
 
-/// The five rounded ones of a test of the branch are about as long as one that is exact.
+/// The five rounded ones of a test of the branch are about as long as one that is exact, and reactances half.
 int whole_jacobians_for(const peer::Question& question) {
   const peer::PathQuestion& path = question.path();
   const bool wants_exact = !path.moves().empty() && !path.moves().rbegin()->wants_updates() && !path.has_link();
-  int count = path.tests_branch() || wants_exact ? 1 : 0;
+  int count = path.tests_branch() || path.has_reactances() || wants_exact ? 1 : 0;
   for (const peer::Question& each : question.several().each()) {
     count += whole_jacobians_for(each);
   }

@@ -112,7 +112,6 @@ def test_eight_centers_publish_the_trips_that_three_publish(program, tmp_path):
         promised(outcome["state"] == "published", outcome)
 
 
-@open_bug("borders-make-a-mild-snapshot-late")
 def test_a_mild_base_case_takes_little_work_in_every_cut(program, tmp_path):
     case = read_case(PUBLIC_CASES / "case6470rte.m")
     made = case.gen["qg"].clip(case.gen["qmin"], case.gen["qmax"])
@@ -138,7 +137,6 @@ def test_a_mild_base_case_takes_little_work_in_every_cut(program, tmp_path):
         promised(is_published_within(federation, MILD_CPU_S), f"it is pending after {MILD_CPU_S} s of CPU")
 
 
-@open_bug("borders-turn-shortfalls-undetermined")
 def test_the_loss_of_a_unit_far_above_the_headroom_is_a_shortfall_in_every_cut(program, tmp_path):
     case = around_capitals(read_case(PUBLIC_CASES / "case6470rte.m"), 1532, 5624, 5183, 1173, 1161, 554, 3767, 5245)
     with running(program, tmp_path / "outputs", case, {}, "--areas", 1) as federation:

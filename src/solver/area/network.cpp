@@ -350,10 +350,6 @@ Plant plant_without(const Network& network, Node bus, std::span<const int> lost)
   return plant;
 }
 
-bool has_series_capacitor(const Network& network) {
-  return std::ranges::any_of(network.lines, [](const Line& line) { return line.live && line.y_tt.imag() > 0; });
-}
-
 int active_buses_of(const Network& network) {
   return static_cast<int>(std::ranges::count_if(network.buses, [](const Bus& bus) {
     return bus.load != 0.0 || bus.plant.regulates || bus.plant.scheduled != 0.0;

@@ -197,6 +197,5 @@ bool is_small(const Network& network);
 bool is_modest(const Network& network);
 /// Keeping a part of them would save too little.
 bool has_cheap_factors(const Network& network);
-bool has_series_capacitor(const Network& network);
 
 }  // namespace tieline::solver

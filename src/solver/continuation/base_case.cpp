@@ -93,10 +93,16 @@ class BaseCase {
   Task<Candidate> solve() {
     CheckedPoint direct = co_await begin_directly(Start::MODEL);
     count_halves_of_plants(direct);
-    if (!direct || direct.any(&Answer::has_opposed_plants)) {
+    is_tangled_ = true;
+    if (direct) {
+      is_tangled_ = co_await coordinator_.has_opposed_plants(direct);
+    }
+    if (is_tangled_) {
       const CheckedPoint start = co_await begin_at(Start::MODEL);
-      is_tangled_ = !start || start.any(&Answer::has_opposed_plants);
-      if (start && start.any(&Answer::has_opposed_plants)) {
+      if (start && !direct) {
+        is_tangled_ = co_await coordinator_.has_opposed_plants(start);
+      }
+      if (start && is_tangled_) {
         co_await take_canonical_state(start);
       }
       if (direct && !has_met_a_solution()) {
@@ -182,7 +188,7 @@ class BaseCase {
     return best_.is_sound() && (!may_find_better() || rank_of(best_) >= 1 ||
                                 (best_.reason == peer::REASON_NONE && !best_.point.any(&Answer::has_shifted)));
   }
-  [[nodiscard]] bool may_find_better() const { return has_few_ties() && !is_only_state(best_.point); }
+  [[nodiscard]] bool may_find_better() const { return has_few_ties() && !is_only_state(best_.point, is_tangled_); }
 
   /// `start` is that of the direct solve.
   Task<bool> search_and_choose(CheckedPoint start) {
@@ -194,7 +200,7 @@ class BaseCase {
       }
       take_over(*warm_);
     }
-    if (is_answer(best_) && !is_surely_canonical(best_.point)) {
+    if (is_answer(best_) && !is_surely_canonical(best_.point, is_tangled_)) {
       start = best_.point;
       // The last search may have left the coordinator with another range of slack.
       if (searches || needs_history) {
@@ -669,7 +675,7 @@ class BaseCase {
   std::shared_ptr<std::map<Origin, Begun>> begun_ = std::make_shared<std::map<Origin, Begun>>();
   CheckedPoint lower_;  ///< The root whose twin is sought.
   std::ptrdiff_t halves_of_plants_ = 0;
-  bool is_tangled_ = false;  ///< Some area has opposed plants, so the limits may hide states from every curve.
+  bool is_tangled_ = false;  ///< The island has opposed plants, so the limits may hide states from every curve.
   bool has_failed_ = false;  ///< In a way that a distant start alone does not explain.
   bool has_sought_twin_ = false;
   bool has_met_implausible_root_ = false;

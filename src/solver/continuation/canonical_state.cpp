@@ -221,17 +221,16 @@ float sag_of(const CheckedPoint& root) {
   return sag;
 }
 
-bool is_only_state(const CheckedPoint& root) {
-  std::uint32_t holding = 0;
-  const bool are_opposed = root.any([&holding](const Answer& answer) {
-    holding += answer.holding_plants();
-    return answer.has_opposed_plants();
-  });
+bool is_only_state(const CheckedPoint& root, bool are_opposed) {
+  std::uint32_t holding = root.own.holding_plants();
+  for (const auto& area : root.others()) {
+    holding += area->answer.holding_plants();
+  }
   return !are_opposed && holding > relaxation::few_plants;
 }
 
-bool is_surely_canonical(const CheckedPoint& root) {
-  return !root.any(&Answer::has_switched) || is_only_state(root);
+bool is_surely_canonical(const CheckedPoint& root, bool are_opposed) {
+  return !root.any(&Answer::has_switched) || is_only_state(root, are_opposed);
 }
 
 Task<Candidate> canonical_state(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {

@@ -19,12 +19,11 @@ namespace tieline::solver {
 float sag_of(const CheckedPoint& root);
 
 /// No plants are opposed, and too many hold a voltage for the level to pass from them to others.
-bool is_only_state(const CheckedPoint& root);
+bool is_only_state(const CheckedPoint& root, bool are_opposed);
 
 /// A sound root is that state if it has the model's limit states, or if the limits allow no other. They can where
-/// plants are opposed, and where so few hold a voltage that the level can pass from them to others. The borders may
-/// make this doubt a root, which only costs exchanges.
-bool is_surely_canonical(const CheckedPoint& root);
+/// plants are opposed, and where so few hold a voltage that the level can pass from them to others.
+bool is_surely_canonical(const CheckedPoint& root, bool are_opposed);
 
 /// The root at which that sequence ends, not concluded. It has a budget of its own.
 Task<Candidate> canonical_state(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance);

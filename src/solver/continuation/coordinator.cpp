@@ -527,6 +527,31 @@ Task<std::optional<std::vector<peer::LinkAnswer>>> Coordinator::ask_about_link(
   co_return links;
 }
 
+Task<bool> Coordinator::has_opposed_plants(CheckedPoint point, bool among_reached_lines) {
+  const std::optional<Interior>& own = point->at.area;
+  if (!point.any(&Answer::has_opposed_plants) &&
+      !(own && outage_ != OutageKey{} && may_have_opposed_plants(*own->problem().layout, own->network()))) {
+    co_return false;
+  }
+  peer::ReactanceQuestion question;
+  question.set_of_reached_lines(among_reached_lines);
+  const Request request{.reactances = question};
+  const PerCenter<peer::Answer> answers = co_await exchange(point.others(), request);
+  std::vector<AreaReactances> areas;
+  for (const Parties::Party& party : parties_->others) {
+    const Answer& answer = answers.at(party.center).path();
+    if (answer.failed()) {
+      traffic_->was_cut_short = true;
+      co_return true;
+    }
+    areas.push_back({party.x_nodes, answer.reactances()});
+  }
+  if (own) {
+    areas.push_back({parties_->own_x_nodes, reactances_of(*own, question)});
+  }
+  co_return solver::has_opposed_plants(areas, parties_->x_count);
+}
+
 Task<CheckedPoint> Coordinator::conclude(CheckedPoint point) {
   budget_ = exchanges_ + 1;
   Request request{.concludes = true, .nose = point->at.parameter == 1 ? nullptr : point.point, .is_last = true};
@@ -567,12 +592,14 @@ peer::PathQuestion Coordinator::question_for(std::size_t party, const Equivalent
   const bool repeats = outage_ == OutageKey{} && parties_->x_count <= most_repeated_x_nodes;
   const std::optional<int> exponent = parties_->others[party].voltage_exponent;
   // The area has answered at both ends of a link.
-  const int new_moves = request.links.empty() ? 1 : 0;
+  const int new_moves = request.links.empty() && !request.reactances ? 1 : 0;
   const int most_moves = whole_path ? std::numeric_limits<int>::max() : (repeats ? moves_of_a_base_case : new_moves);
   name_path(area, most_moves, exponent, question);
   if (!request.links.empty()) {
     *question.mutable_link() = request.links[party];
     name_path(*request.linked_from[party], most_moves, exponent, *question.mutable_link()->mutable_from());
+  } else if (request.reactances) {
+    *question.mutable_reactances() = *request.reactances;
   } else if (exponent) {
     shorten(question);
     question.set_known_flows(digest_of_flows(area.answer));

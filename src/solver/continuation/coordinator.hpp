@@ -164,6 +164,9 @@ class Coordinator {
   /// Puts its question to each party, about the way between two points. Gives nothing if the budget is spent.
   Task<std::optional<std::vector<peer::LinkAnswer>>> ask_about_link(CheckedPoint from, CheckedPoint to,
                                                                     std::vector<peer::LinkQuestion> questions);
+  /// Of the whole island, or among the lines that the way to `point` reaches. It asks only if some area hints at them.
+  /// The borders decide that, so no budget of exchanges counts the question.
+  Task<bool> has_opposed_plants(CheckedPoint point, bool among_reached_lines = false);
   /// Has the areas conclude at a point where they were not asked to. It may exceed the budget.
   Task<CheckedPoint> conclude(CheckedPoint point);
 
@@ -179,6 +182,7 @@ class Coordinator {
     bool tests_briefly = false;
     std::vector<peer::LinkQuestion> links;  ///< By party, as is the next.
     EquivalentList linked_from;
+    std::optional<peer::ReactanceQuestion> reactances;
     bool is_last = false;  ///< The budget has kept room for it.
   };
 

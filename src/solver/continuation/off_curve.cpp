@@ -4,7 +4,6 @@
 #include <atomic>
 #include <ranges>
 
-#include "solver/area/opposed_plants.hpp"
 #include "solver/continuation/alone.hpp"
 #include "solver/continuation/closing_check.hpp"
 #include "solver/continuation/focus.hpp"
@@ -60,55 +59,20 @@ bool has_usual_voltages(const CheckedPoint& point) {
          !point.any(&Answer::implausible);
 }
 
-/// Of the owner's series capacitors, those that the outage does not reach are taken for reactors.
-bool reaches_opposed_plants(const Interior& area) {
-  constexpr double least_felt_flow_pu = 0.02;
-  const State& start = area.problem().start;
-  const auto step_at = [&](Node node) {
-    return Complex(area.state().vm[node] - start.vm[node], area.state().va[node] - start.va[node]);
-  };
-  Network near = area.network();
-  for (Line& line : near.lines) {
-    if (line.y_tt.imag() > 0 && std::abs(line.y_tt * (step_at(line.from) - step_at(line.to))) < least_felt_flow_pu) {
-      for (Complex* admittance : {&line.y_ff, &line.y_ft, &line.y_tf, &line.y_tt}) {
-        *admittance = -*admittance;
-      }
-    }
-  }
-  return may_have_opposed_plants(*area.problem().layout, near);
-}
-
-/// Plants that work against each other can give the limit rules several states. Among few plants any such count, and
-/// among many those that the outage reaches.
-bool is_tangled(const Parties& parties, const Chain& chain, const CurveEnd& end) {
-  constexpr double least_felt_move_pu = 0.002;
-  const CheckedPoint& start = chain.start();
-  const CheckedPoint& far = is_alone(end.last) ? chain.end() : (end.beyond ? end.beyond : end.last);
-  for (std::size_t party = 0; party < parties.others.size(); ++party) {
-    if (far.others()[party]->answer.has_opposed_plants() &&
-        (parties.has_few_plants() || move_at(parties.others[party].x_nodes, start->at, far->at) > least_felt_move_pu)) {
-      return true;
-    }
-  }
-  const Interior& own = far->at.area.value();
-  return parties.has_few_plants() ? may_have_opposed_plants(*own.problem().layout, own.network())
-                                  : has_series_capacitor(own.network()) && reaches_opposed_plants(own);
-}
-
 Task<Candidate> solve_by_textbook(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {
   return solve_as_central_solver(coordinator, std::move(start), tolerance, rank_of);
 }
 
 class SearchOffCurve {
  public:
-  SearchOffCurve(const Parties& parties, const Chain& chain, CurveEnd end, bool starts_upper)
+  SearchOffCurve(const Chain& chain, CurveEnd end, bool starts_upper, bool is_tangled)
       : start_(chain.start()),
         last_state_(chain.end()),
         end_(std::move(end)),
         starts_upper_(starts_upper),
         is_short_(chain.passes_headroom()),
         is_collapse_(!is_short_ && shows_turn(chain.end(), end_)),
-        is_tangled_(is_tangled(parties, chain, end_)) {}
+        is_tangled_(is_tangled) {}
 
   /// After `run`.
   [[nodiscard]] bool leaves_doubt(const Parties& parties) const {
@@ -433,7 +397,11 @@ class SearchOffCurve {
 }  // namespace
 
 Task<FoundOffCurve> search_off_curve(Coordinator& coordinator, const Chain& chain, CurveEnd end, bool starts_upper) {
-  SearchOffCurve search(*coordinator.parties(), chain, std::move(end), starts_upper);
+  // Opposed plants can give the limit rules several states. Among few plants any count, and among many those that the
+  // outage reaches.
+  const CheckedPoint far = is_alone(end.last) ? chain.end() : (end.beyond ? end.beyond : end.last);
+  const bool is_tangled = co_await coordinator.has_opposed_plants(far, !coordinator.parties()->has_few_plants());
+  SearchOffCurve search(chain, std::move(end), starts_upper, is_tangled);
   FoundOffCurve found;
   found.best = co_await search.run(coordinator);
   found.leaves_doubt = search.leaves_doubt(*coordinator.parties());

@@ -20,6 +20,8 @@ Reply PathServer::answer(const peer::PathQuestion& question, AnswerId id) const 
     reply = solve_alone(question);
   } else if (question.has_link()) {
     *reply.answer.mutable_path() = answer_about_link(question);
+  } else if (question.has_reactances()) {
+    *reply.answer.mutable_path() = answer_about_reactances(question);
   } else if (question.moves().empty()) {
     Interior dark = start_(question.scope(), question.start()).area;
     require(dark.ties().empty(), "a question to an area in the island has a move");
@@ -113,6 +115,19 @@ peer::PathAnswer PathServer::answer_about_link(const peer::PathQuestion& questio
   } else {
     require(from->area.tangent().factors && to->area.tangent().factors, "an area has answered at both ends of a link");
     *answer.mutable_link() = answer_link(from->area, to->area, question.link(), {from->weak, to->weak});
+  }
+  return answer;
+}
+
+peer::PathAnswer PathServer::answer_about_reactances(const peer::PathQuestion& question) const {
+  const PathCache::Point point = reach(question);
+  peer::PathAnswer answer;
+  if (!point) {
+    answer.set_lacks_path(true);
+  } else if (point->answer.failed()) {
+    answer.set_failed(true);
+  } else {
+    *answer.mutable_reactances() = reactances_of(point->area, question.reactances());
   }
   return answer;
 }

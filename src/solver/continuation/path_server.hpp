@@ -31,6 +31,7 @@ class PathServer {
   [[nodiscard]] bool has_opposed_plants(const Interior& start) const;
   void tell_branch(const PathPoint& point, const peer::PathQuestion& question, peer::PathAnswer& answer) const;
   [[nodiscard]] peer::PathAnswer answer_about_link(const peer::PathQuestion& question) const;
+  [[nodiscard]] peer::PathAnswer answer_about_reactances(const peer::PathQuestion& question) const;
   [[nodiscard]] Reply solve_alone(const peer::PathQuestion& question) const;
 
   Start start_;

@@ -85,6 +85,8 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"PathAnswer.by_slack", 2 * halves},
       {"PathAnswer.by_share", 2 * halves},
       {"PathAnswer.blends", 5},
+      {"Reactances.of_all", halves * (halves + 1) / 2},
+      {"Reactances.of_loads", halves * (halves + 1) / 2},
       {"LinkQuestion.ends", 2},
       {"LinkAnswer.ends", 2},
       {"PathAnswer.end_flows", 2 * halves},
