@@ -295,6 +295,8 @@
 - [A listed scheme changed the survivor on one path only](controls/a-listed-scheme-changes-the-survivor.md)
 - [Activation refuses a tapped tie](controls/activation-refuses-a-tapped-tie.md)
 - [The audit faulted right stages of named models](controls/audit-faults-right-stages.md)
+- [A neighbour's scheme that cut a DC line left a stage undetermined](controls/borders-leave-a-settled-state-undetermined.md)
+- [An island whose condenser watches another was unsolved, and not dark](controls/condenser-island-is-unsolved-not-dark.md)
 - [A condenser that watches another island ended the base case](controls/condenser-that-watches-another-island-throws.md)
 - [Outages ignored a DC setpoint that only the snapshot gave](controls/converter-starts-to-hold-voltage.md)
 - [A dead tie fired its scheme](controls/dead-tie-fires-its-scheme.md)
@@ -549,6 +551,7 @@
 - [A phase shifter that is to hold a line's flow holds its own, and steps the wrong way](files/phase-shifter-holds-its-own-flow-for-a-lines.md)
 - [A plant behind step-up transformers lost share with a unit](files/plant-behind-step-ups-loses-its-share.md)
 - [Buses that only a non-member feeds are dark](files/pocket-fed-by-an-outsider-is-dark.md)
+- [A boundary of unknown size fed a pocket without limit](files/pocket-is-lit-by-half-its-need.md)
 - [A pocket with a small net infeed lost its overloads](files/pocket-with-a-small-infeed-hides-an-overload.md)
 - [A pocket is an island, and an outsider has no size](files/pockets-are-islands.md)
 - [A rated switch doubled a bus in the results](files/rated-switch-doubles-a-bus.md)

@@ -79,5 +79,9 @@ inline constexpr Since ties_reach_out_of_bays{Rules::of_0_10};
 inline constexpr Since converters_run_alone{Rules::of_0_10};
 /// An amount is shared among the devices of its sign, and a move is never a loss.
 inline constexpr Since shares_amounts_by_sign{Rules::of_0_10};
+/// A boundary with no stated range gives a pocket only a multiple of its flow.
+inline constexpr Since flows_bound_outsiders{Rules::of_0_10};
+/// A unit that watches another island keeps none alive, and what is dark bears no part of what a scheme shares out.
+inline constexpr Since islands_tell_what_is_live{Rules::of_0_10};
 
 }  // namespace tieline::rule

@@ -245,7 +245,7 @@ def test_a_phase_shifter_keeps_only_a_flow_that_is_its_own(read):
 def test_an_estimators_injection_flows_into_its_bus(read):
     values = of("SvInjection", TopologicalNode="#Glen", pInjection=40, qInjection=-5)
     model = read(valley(2, nodes=False).add("SvInjection", "Rest", values, part="SV"))
-    assert model.numbers("load", "Rest", "p_mw", "q_mvar") == [-40, 5] and model.lists("SvInjection", "Rest")
+    assert model.numbers("bus", "Glen", "pd_mw", "qd_mvar") == [-40, 5] and model.lists("SvInjection", "Rest")
 
 
 def test_equipment_that_the_model_lacks_is_refused_by_name(read):

@@ -19,7 +19,7 @@ namespace {
 using Phasor = std::complex<double>;
 
 constexpr double same_voltage_pu = 1e-4;
-constexpr double outsider_pmax_mw = 10'000;
+constexpr double weight_of_flow = 1000;
 constexpr int members = 3;
 
 /// Each boundary is a line to a node of its own, after the members' nodes.
@@ -69,7 +69,7 @@ void add_boundaries(Pocket& pocket, Feed feed, Dice& dice) {
       }
       far.held_pu = std::abs(voltage);
     }
-    far.pmax_mw = far.held_pu > 0 ? outsider_pmax_mw : 0;
+    far.pmax_mw = far.held_pu > 0 ? -weight_of_flow * drawn_mw : 0;
     pocket.nodes.push_back(far);
     pocket.lines.push_back(line);
   }
@@ -263,7 +263,9 @@ class Reference {
   void weigh(SlackRule rule) {
     const auto claim = [&](int index) {
       const Pocket::Node& node = state_.nodes[index];
-      return std::tuple(node.is_reference ? -index : -99, node.pmax_mw, node.held_pu > 0);
+      const bool is_outsider = index >= state_.inner && node.held_pu > 0;
+      return std::tuple(node.is_reference ? -index : -99, is_outsider, is_outsider ? 0 : node.pmax_mw,
+                        node.held_pu > 0);
     };
     const auto best = claim(std::ranges::max(lit_, {}, claim));
     shares_.resize(voltages_.size());

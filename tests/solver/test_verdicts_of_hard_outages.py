@@ -399,13 +399,10 @@ def test_a_base_case_among_several_legal_states_is_one_of_them_though_not_the_hi
     assert "it is between 0.946 and 1.046 pu, and below the oracle's state" in remark
 
 
-@open_bug("borders-leave-a-settled-state-undetermined")
 def test_a_stage_settles_though_a_neighbours_scheme_cuts_a_dc_line(program):
-    """The neighbour calls the round unsolvable, since it is not the owner of the outage."""
     command = [program.path.with_name("solve_study"), "--random", "947000119", "1", "--named", "--only", "branch-4"]
     printed = subprocess.run(command, capture_output=True, text=True, check=False).stdout
-    assert "cases 2" in printed
-    promised("MISSED" not in printed, printed)
+    assert "cases 2" in printed and "MISSED" not in printed, printed
 
 
 def test_that_base_case_has_one_state_in_every_cut(program):

@@ -12,12 +12,14 @@ status 0, all was right. A unit behind an open breaker took its part of a change
 or nothing for a unit to feed. What stands there bears no part. That is one pass over the branches for each snapshot, and
 only in a model with an action that shares. Solutions of 0.8.0 keep the old way, by `shares_past_what_is_cut_off`.
 
+**What that left.** A load whose only tie leads to a dark neighbour still bore its part, and so did one with only a static compensator. Since 0.10.0 the
+base case's driver names the ties of dark parts, as one of the terms that are stored with the solution. `cut_off_dark_buses` then marks all that the
+solver leaves dark, for solving and for reading alike. A snapshot with such a part builds its network a second time.
+
 **Options that were not built.**
 
-- Asking the solver which buses are lit. It knows about the far side of ties, but `Movables` also works on one island
-  and on stored solutions, and all must agree on the shares. So a part whose only tie leads to a dark neighbour still
-  counts as live. That matters only if a bus's loads are split between such a part and a live one.
 - Judging after the outage. Load that the outage itself leaves dark is just what a `MOVE` is there to pick up.
 - Making RAW's nodes `bay` nodes. It would leave models of other sources, and loads behind a dead stub line, as they were.
+- Taking the dark parts from the solution's list of islands. That leaves out a part whose tie is open at its far end.
 
-**Test.** `tests/importer/test_lists_of_load_changes.py`.
+**Test.** `tests/importer/test_lists_of_load_changes.py`, and `tests/solver/test_parts_judged_before_the_islands.py`.

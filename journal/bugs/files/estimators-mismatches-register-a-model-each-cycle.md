@@ -7,6 +7,7 @@ limit.
 
 **Cause.** Each such injection is a load that is named by its identifier, and no snapshot can state a bus's limits.
 
-**Fix.** Open. A mismatch could be stated as its node's `pd` and `qd`.
+**Fix.** A mismatch of CGMES or IIDM is its bus's `pd_mw` and `qd_mvar`, which snapshots state. It is no longer a load with a name.
+The voltage limit stays open as `voltage-limit-registers-a-model`, for lack of time. It needs two new readings.
 
-**Test.** `tests/importer/test_positions_of_devices.py`, marked as open.
+**Test.** `tests/importer/test_positions_of_devices.py`.

@@ -32,7 +32,7 @@ Several ties to one network share one headroom, and the solver has no joint limi
 100 MW for a town of 100 MW would lack its losses, and the outage of either of two ties would have no solution. Where the file itself has such a pocket,
 or a part with a small unit, the importer states two and a half times the flow as the range. A point can then take over from its like, but a flow
 of 5 MW cannot replace one of 85. The net flow alone [hid overloads](../../bugs/files/pocket-with-a-small-infeed-hides-an-overload.md), so each
-point's share of the part's own generation is added to it first. The loss of the larger of two very unequal infeeds is a `shortfall`, perhaps falsely. A boundary without a range still has
-no limit: `pocket-is-lit-by-half-its-need` stays open for those.
+point's share of the part's own generation is added to it first. The loss of the larger of two very unequal infeeds is a `shortfall`, perhaps falsely. The solver gives a boundary without a range
+[the same bound](../../bugs/files/pocket-is-lit-by-half-its-need.md).
 
 Only the chosen options were built. The others were reasoned against the finds' cases and `tests/importer/test_sizes_of_outsiders.py`.

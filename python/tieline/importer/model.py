@@ -36,6 +36,7 @@ LOOSE = ("regulated_bus", "transformer", "dc_line")
 OPTIONAL_COLUMNS: dict[str, dict[str, Any]] = {
     "bus": {"bay": False, "by_output": False},
     "gen": {"converter": False, "dc_end": False, "dc_line": NONE, "plant": 0, "pool": 0},
+    "shunt": {"between_steps": False},
     "limit": {"outages_only": False},
     "action": {"past_limits": False},
 }
@@ -88,6 +89,8 @@ class Model:
     """Those that the file's solution leaves out."""
     unsolved_ties: tuple[str, ...] = ()
     """The live ties to other areas whose flow needs voltages that the file lacks, or that do not balance."""
+    mismatches: frozenset[str] = frozenset()
+    """The loads that stand for an estimator's mismatches, until those are moved to their buses."""
     unmodelled_buses: frozenset[str] = frozenset()
     """Those of other areas at which equipment is left out, so that they need not balance."""
     abroad: frozenset[str] = frozenset()
@@ -170,7 +173,8 @@ class Model:
                 columns[name] = pd.arrays.IntegerArray(known[rows[name].to_numpy(int)], (rows[name] == NONE).to_numpy())
             if "label" in rows:
                 columns["label"] = list(map(written_label, rows.label))
-            unused = [name for name in OPTIONAL_COLUMNS.get(table, ()) if not columns.get(name, rows[name]).any()]
+            optional = rows.columns.intersection(list(OPTIONAL_COLUMNS.get(table, ())))
+            unused = [name for name in optional if not columns.get(name, rows[name]).any()]
             written[table] = rows.assign(**columns).drop(columns=unused)
             if "name" in rows:
                 written[table] = written[table].assign(number=numbers[table]).sort_values("number", kind="stable")

@@ -20,6 +20,8 @@ LEAST_HEADROOM, LEAST_HEADROOM_MW = 0.01, 0.1
 """The first is of the flow. A plant at its limit must not fall short by the rounding of the file's voltages."""
 MOST_OF_SHARE = 2.5
 """Of unknown size, a point can take over from one like it, with the losses. More could hide a blackout."""
+PLENTY_MW = 1e5
+"""Stands for no limit, since a boundary without a `pmax_mw` is of unknown size."""
 
 
 def _machines(model: Model, is_live: bool = True) -> pd.DataFrame:
@@ -97,7 +99,7 @@ def supplies_beyond_area(model: Model, inside: Any, cut: Any, near: Any, flow: A
         {
             "vm_pu": np.where(can_feed | by_flow, voltage, 0.0),
             "pmin_mw": np.where(can_feed, -all_taken - down, fixed).round(6) + 0.0,
-            "pmax_mw": np.where(can_feed, most, fixed).round(6) + 0.0,
+            "pmax_mw": np.where(can_feed, np.where(np.isinf(most), PLENTY_MW, most), fixed).round(6) + 0.0,
         },
         ties.index,
     )

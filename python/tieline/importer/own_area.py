@@ -25,7 +25,7 @@ from tieline.importer.outsiders import reach_units, supplies_beyond_area
 from tieline.importer.raw_case import RATES, Case, key_of
 from tieline.importer.refusal import BadInput, listed, refuse
 from tieline.importer.stated_flows import lack_voltages, midpoint_flows
-from tieline.importer.turning import from_the_other_end, to_be_turned, turn
+from tieline.importer.turning import bring_taps_home, from_the_other_end, to_be_turned, turn
 
 
 def keep_area(model: Model, options: Options, case: Case | None, balance: Balance) -> None:
@@ -240,11 +240,6 @@ def _cut_branches(model: Model, inside: Any, options: Options, case: Case | None
         refuse(
             "ties whose impedance follows their taps", taps.name[cut[taps.branch] & taps.index.isin(steps.tap[varies])]
         )
-        watches_here = np.where(taps.regulated_bus == NONE, taps.end == "to", inside[taps.regulated_bus])
-        is_lost = taps.regulates & np.where(arrives[taps.branch], watches_here, cut[taps.branch] & (taps.end == "to"))
-        model.remarks += listed("controls of taps that act across a tie's midpoint, left out", taps.name[is_lost])
-        taps["regulates"] &= ~(cut[taps.branch] & (taps.end == "to"))
-        model.keep("tap", ~arrives[taps.branch])
     if model.count("limit"):
         limits = model["limit"]
         is_abroad = np.where(limits.end == "from", arrives[limits.branch], leaves[limits.branch])
@@ -274,3 +269,21 @@ def _cut_branches(model: Model, inside: Any, options: Options, case: Case | None
     branches.loc[arrives, ["tap", "shift_deg"]] = 1.0, 0.0
     branches.loc[arrives, "from_bus"] = branches.to_bus
     branches.loc[cut, "to_bus"] = NONE
+    if model.count("tap"):
+        _cut_taps(model, inside, leaves, arrives, options.boundaries)
+
+
+def _cut_taps(model: Model, inside: Any, leaves: Any, arrives: Any, paired: frozenset[str] | None) -> None:
+    """A tie's tap belongs to the center at its from end. If that is no member, the center whose voltage it keeps has it."""
+    taps, branches = model["tap"], model["branch"]
+    stems = branches.filter(["boundary", "former_boundary"]).map(lambda name: str(name).partition(" rank ")[0])
+    is_unpaired = ~stems.isin([name.partition(" rank ")[0] for name in paired or ()]).any(axis=1) & (paired is not None)
+    watches_here = np.where(taps.regulated_bus == NONE, taps.end == "to", inside[taps.regulated_bus])
+    acts_here = taps.regulates & arrives[taps.branch] & watches_here
+    is_kept = acts_here & (taps.controls == "voltage") & is_unpaired.to_numpy()[taps.branch]
+    watches_far_end = leaves[taps.branch] & (taps.end == "to")
+    is_lost = (acts_here & ~is_kept) | (taps.regulates & watches_far_end)
+    model.remarks += listed("controls of taps that act across a tie's midpoint, left out", taps.name[is_lost])
+    taps["regulates"] &= ~watches_far_end
+    bring_taps_home(model, is_kept.to_numpy(bool))
+    model.keep("tap", ~arrives[taps.branch] | is_kept)

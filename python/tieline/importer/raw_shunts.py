@@ -43,7 +43,7 @@ def _combinations(elements: list[float]) -> set[float] | None:
 
 
 def add_switched_shunts(case: Case, model: Model) -> None:
-    """Positions count from 1 at the lowest step. What BINIT has beyond the nearest step is the shunt's fixed part."""
+    """Positions count from 1 at the lowest step. What BINIT has beyond the nearest step is the shunt's own admittance."""
     if (stated := case["swshunt"]).empty:
         return
     ladders, thinned = [], []
@@ -55,7 +55,7 @@ def add_switched_shunts(case: Case, model: Model) -> None:
         ladders.append(np.array(sorted(steps)))
     case.remark("switched shunts with too many combinations, whose smallest blocks go first", stated.loc[thinned])
     nearest = np.array([np.abs(steps - mvar).argmin() for steps, mvar in zip(ladders, stated.binit, strict=True)])
-    model["shunt"]["b_mvar"] = 0.0
+    model["shunt"]["b_mvar"], model["shunt"]["between_steps"] = 0.0, False
     rows = model.add(
         "shunt",
         name=[f"B{bus:.0f}-SwSH{name}" for bus, name in zip(stated.ibus, stated.shntid, strict=True)],
@@ -68,6 +68,7 @@ def add_switched_shunts(case: Case, model: Model) -> None:
         low_pu=np.nan,
         high_pu=np.nan,
         b_mvar=(stated.binit - [steps[at] for steps, at in zip(ladders, nearest, strict=True)]).round(9) + 0.0,
+        between_steps=True,
     )
     model.add(
         "shunt_step",

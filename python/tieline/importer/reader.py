@@ -16,6 +16,7 @@ from tieline.importer.cgmes.files import Profile, is_cgmes, profiles_of
 from tieline.importer.controls import Converted, settle_controls
 from tieline.importer.gauges import add_gauges
 from tieline.importer.injections import ensure_reference
+from tieline.importer.mismatches import move_to_buses
 from tieline.importer.model import Model
 from tieline.importer.options import Options
 from tieline.importer.outsiders import needy_ties, state_supplies_at_points
@@ -72,6 +73,7 @@ class Reader:
             if self._options.boundaries is not None:
                 ensure_reference(source.model, self._options.boundaries)
             add_gauges(source.model)
+            move_to_buses(source.model)
             return source.model
         except (BadInput, pypowsybl.PyPowsyblError, ValueError, OverflowError) as error:
             raise BadInput(f"{path}: {error}") from error

@@ -4,9 +4,6 @@ from __future__ import annotations
 
 import sys
 from collections.abc import Iterable
-from typing import Any
-
-import numpy as np
 
 
 class BadInput(Exception):
@@ -21,13 +18,6 @@ def listed(what: str, names: Iterable[object]) -> list[str]:
     """One line that names them all, or none if there are none."""
     unique = list(dict.fromkeys(str(name).strip() for name in names))
     return [f"{what} ({len(unique)}): {', '.join(unique)}"] if unique else []
-
-
-def solved_elsewhere(names: Any, stated: Any, solved: Any) -> list[str]:
-    """For taps and shunts. Either position may be the stale one, and the base case moves none."""
-    differs = np.abs(np.asarray(solved, float) - np.asarray(stated, float)) > 1e-3
-    what = "devices that the file's solved state has at another position, taken at the one that it began with"
-    return listed(what, np.asarray(names)[differs])
 
 
 def refuse(what: str, names: Iterable[object]) -> None:

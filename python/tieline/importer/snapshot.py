@@ -10,6 +10,7 @@ import pandas as pd
 
 from tieline.importer.balance import ratios_and_factors
 from tieline.importer.graph import joined_by
+from tieline.importer.mismatches import POWERS, rows_for_mismatches
 from tieline.importer.model import FAR_SHUNT, POOLED, SUPPLY, Model
 from tieline.importer.open_ends import rows_for_open_ends
 from tieline.importer.powsybl.details import SHARES
@@ -44,7 +45,7 @@ START, REFERENCE = ["vm_pu", "va_deg"], ["reference", "reference_rank"]
 
 
 def _equipment(model: Model, table: str, is_tapped: Any) -> pd.DataFrame:
-    state = START + REFERENCE if table == "bus" else list(FIELDS.get(table, ()))
+    state = [*START, *REFERENCE, *POWERS] if table == "bus" else list(FIELDS.get(table, ()))
     rows = model.stated(table).drop(columns=state, errors="ignore")
     if table == "branch":
         # No snapshot states a far shunt. It moves no voltage, and only magnetising current follows a ratio.
@@ -106,7 +107,7 @@ def keep_start(earlier: Model, state: Model) -> None:
 
 def snapshot_text(model: Model, later: Model) -> str:
     """A center's whole snapshot. The two must have the same equipment, but `later` may have open ends for links."""
-    lines = ["table,element,field,value"]
+    lines = ["table,element,field,value", *rows_for_mismatches(model, later)]
     if "open_end" in later["branch"]:
         lines += rows_for_open_ends(model, later["branch"].open_end)
         switches = later["switch"].set_index("name").reindex(model["switch"].name)
@@ -118,6 +119,10 @@ def snapshot_text(model: Model, later: Model) -> str:
         for column in (column for column in fields if column in model[table]):
             before, now = (each[column].to_numpy(float) for each in both)
             stated = ~np.isnan(now) & ((before != now) | ((table, column) in ALWAYS_STATED))
+            if "between_steps" in model[table] and column in ("g_mw", "b_mvar"):  # Unless it is stated, a move ends it.
+                stated |= (np.abs(now) > 0) & (
+                    both[0].between_steps & (both[0].position != both[1].position)
+                ).to_numpy()
             if not stated.any():
                 continue
             numbers = model.numbers(table) if numbers is None else numbers

@@ -14,6 +14,7 @@ import numpy as np
 from tieline.importer.balance import ratios_and_factors
 from tieline.importer.model import Model
 from tieline.importer.refusal import listed
+from tieline.importer.tap_moves import SCALED
 
 
 def from_the_other_end(name: str) -> str:
@@ -52,3 +53,21 @@ def turn(model: Model, rows: list[int]) -> None:
         what = "tap changers that follow the neighbour's file, since the charter has their tie from its other end"
         model.remarks += listed(what, taps.name[taps.branch.isin(rows) & can_move])
         model.keep("tap", ~taps.branch.isin(rows))
+
+
+def bring_taps_home(model: Model, is_brought: Any) -> None:
+    """By tap: it stands beyond its tie's midpoint. Its steps become those at the center's own end that move the voltage
+    behind the tie alike. The tie's own values cancel the present step, so the steps do not depend on the position."""
+    taps, steps, branches = model["tap"], model["tap_step"], model["branch"]
+    for tap in taps[is_brought].itertuples():
+        own = steps.tap == tap.Index
+        ratio, shift_deg = steps.ratio[own], steps.shift_deg[own]
+        [now] = steps.index[own & (steps.position == tap.position)]
+        steps.loc[own, "ratio"], steps.loc[own, "shift_deg"] = 1 / ratio, 0.0 - shift_deg
+        branches.loc[tap.branch, "tap"] *= ratio[now]
+        branches.loc[tap.branch, "shift_deg"] += shift_deg[now]
+        for part, columns in SCALED.items():
+            factor = ratio**2 if part in "rx" else ratio**-2
+            steps.loc[own, f"{part}_factor"] = factor
+            branches.loc[tap.branch, columns] /= factor[now]
+    taps.loc[is_brought, "end"] = "from"

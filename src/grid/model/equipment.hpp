@@ -85,7 +85,10 @@ struct Shunt {
   BusIndex regulated_bus = no_row;
   double low_pu = 0;
   double high_pu = 0;
-  bool retained = false;  ///< As for a load.
+  bool between_steps = false;  ///< Its own admittance is what it has beyond its position, and ends when it moves.
+  bool retained = false;       ///< As for a load.
+
+  [[nodiscard]] double rest_mvar() const { return between_steps ? b_mvar : 0; }
 };
 
 struct ShuntStep {

@@ -1,5 +1,6 @@
 #include "grid/model/islands.hpp"
 
+#include <algorithm>
 #include <boost/pending/disjoint_sets.hpp>
 
 namespace tieline::grid {
@@ -17,6 +18,27 @@ std::vector<BusIndex> islands_of(const Grid& grid) {
     islands[bus] = joined.find_set(bus);
   }
   return islands;
+}
+
+void stop_regulating_other_islands(Grid& grid) {
+  const auto is_remote = [](const Generator& unit) { return unit.regulates && unit.regulated_bus() != unit.bus; };
+  if (std::ranges::none_of(grid.generators, is_remote)) {
+    return;
+  }
+  const std::vector<BusIndex> islands = islands_of(grid);
+  std::vector<bool> is_tied(islands.size());
+  for (const HalfTie& tie : grid.ties) {
+    if (tie.circuit.in_service && grid.buses[tie.bus].type != BusType::isolated) {
+      is_tied[islands[tie.bus]] = true;
+    }
+  }
+  for (Generator& unit : grid.generators) {
+    const BusIndex own = islands[unit.bus];
+    const BusIndex watched = islands[unit.regulated_bus()];
+    if (unit.in_service && own != watched && !(is_tied[own] && is_tied[watched])) {
+      unit.regulates = false;
+    }
+  }
 }
 
 }  // namespace tieline::grid

@@ -10,4 +10,8 @@ namespace tieline::grid {
 /// stands alone.
 std::vector<BusIndex> islands_of(const Grid& grid);
 
+/// A unit whose regulated bus is in another island keeps its QG. This tells those that the grid shows by itself, since
+/// one of the two buses reaches no tie. For the rest, see solver/islands/dark_parts.hpp.
+void stop_regulating_other_islands(Grid& grid);
+
 }  // namespace tieline::grid

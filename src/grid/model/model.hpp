@@ -101,6 +101,8 @@ struct Generator {
   bool always_shares = false;  ///< Not stored. It shares the slack whatever its output, as at a reference bus.
   bool keeps_output = false;   ///< Not stored. The topology step has found that it shares no slack.
   bool is_outsider = false;    ///< Not stored. The topology step has added it for the network behind a tie.
+  /// Not stored. If it is finite, the slack takes the unit that far, and its PMAX only weighs its share.
+  double most_mw = std::numeric_limits<double>::infinity();
   /// Not stored. It has no limit that the shared slack would reach only beyond these. See study/slack_bound.hpp.
   double least_limited_slack = -std::numeric_limits<double>::infinity();
   double most_limited_slack = std::numeric_limits<double>::infinity();

@@ -424,13 +424,15 @@ class Movables::Editor {
     const BusIndex place = all_.bus_of_shunt(row);
     const auto add = [&](double times, std::int32_t position) {
       const auto steps = all_.steps_of_shunt(row);
-      const auto step = std::ranges::find(steps, position, &ShuntStep::position);
-      bus(place).gs_mw += times * (shunt.g_mw + (step == steps.end() ? 0 : (*step)->g_mw));
-      bus(place).bs_mvar += times * (shunt.b_mvar + (step == steps.end() ? 0 : (*step)->b_mvar));
+      const auto step =
+          std::ranges::find(steps, position == as_stated ? shunt.position : position, &ShuntStep::position);
+      const double own = position == as_stated || !shunt.between_steps ? 1 : 0;
+      bus(place).gs_mw += times * (own * shunt.g_mw + (step == steps.end() ? 0 : (*step)->g_mw));
+      bus(place).bs_mvar += times * (own * shunt.b_mvar + (step == steps.end() ? 0 : (*step)->b_mvar));
     };
     if (place != no_row) {
-      add(shunt.in_service ? -1 : 0, shunt.position);
-      add(all_.setting(Field::shunt_status, row, moves_), all_.setting(Field::shunt_position, row, moves_));
+      add(shunt.in_service ? -1 : 0, as_stated);
+      add(all_.setting(Field::shunt_status, row, moves_), all_.step_of(Field::shunt_position, row, moves_));
     }
   }
 
@@ -548,10 +550,16 @@ std::span<const ShuntStep* const> Movables::steps_of_shunt(std::int32_t shunt) c
 }
 
 std::int32_t Movables::setting(Field field, std::int32_t row, std::span<const Move> moves) const {
+  const std::int32_t step = step_of(field, row, moves);
+  return field == Field::shunt_position && step == as_stated ? equipment_.shunts[row].position : step;
+}
+
+std::int32_t Movables::step_of(Field field, std::int32_t row, std::span<const Move> moves) const {
   const bool is_status = field == Field::shunt_status;
-  double value = field == Field::tap_position ? equipment_.taps[row].position
-                 : is_status                  ? (equipment_.shunts[row].in_service ? 1 : 0)
-                                              : equipment_.shunts[row].position;
+  double value = field == Field::tap_position              ? equipment_.taps[row].position
+                 : is_status                               ? (equipment_.shunts[row].in_service ? 1 : 0)
+                 : equipment_.shunts[row].rest_mvar() != 0 ? as_stated
+                                                           : equipment_.shunts[row].position;
   for (const Move& move : moves) {
     if (move.device.table == Table::scheme) {
       for (const ResolvedAction& action : actions_of(move.device.position)) {

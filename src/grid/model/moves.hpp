@@ -2,6 +2,7 @@
 
 // How a bus-branch grid changes when its taps and shunts take other positions, or its schemes fire.
 
+#include <limits>
 #include <map>
 #include <memory>
 #include <optional>
@@ -60,6 +61,9 @@ const Circuit* untapped_circuit(const Grid& grid, const HalfTie& tie);
 /// What such a tie's circuit is in each position of its taps.
 std::vector<Circuit> tapped_circuits(const Grid& grid, std::int32_t tie);
 
+/// The position of a shunt that stands between steps as the snapshot has it.
+inline constexpr std::int32_t as_stated = std::numeric_limits<std::int32_t>::min();
+
 /// The movable equipment of a bus-branch grid, or of a part of one, in which the rest is passed over.
 class Movables {
  public:
@@ -81,6 +85,8 @@ class Movables {
 
   /// Of a status or a position, after those moves.
   [[nodiscard]] std::int32_t setting(Field field, std::int32_t row, std::span<const Move> moves) const;
+  /// Likewise, but `as_stated` for a shunt that is still between its steps.
+  [[nodiscard]] std::int32_t step_of(Field field, std::int32_t row, std::span<const Move> moves) const;
   [[nodiscard]] Alteration altered_by(std::span<const Move> moves) const;
 
  private:

@@ -5,6 +5,8 @@
 #include <optional>
 #include <utility>
 
+#include "grid/model/equipment.hpp"
+
 namespace tieline::grid {
 namespace {
 
@@ -43,11 +45,30 @@ Snapshot following_limits(const Grid& model, const Snapshot& under, const Snapsh
   return limits;
 }
 
+Snapshot ended_rests(const Grid& model, const Snapshot& under, const Snapshot& changes) {
+  Snapshot rests;
+  for (const Reading& moved : std::ranges::equal_range(changes.readings, Field::shunt_position, {}, &Reading::field)) {
+    const Shunt& shunt = model.equipment->shunts[moved.index];
+    if (!shunt.between_steps || moved.value == value_in(under, moved.field, moved.index).value_or(shunt.position)) {
+      continue;
+    }
+    for (const auto& [field, own] : {std::pair(Field::shunt_g, shunt.g_mw), std::pair(Field::shunt_b, shunt.b_mvar)}) {
+      if (value_in(under, field, moved.index).value_or(own) != 0) {
+        rests.readings.push_back({field, moved.index, 0});
+      }
+    }
+  }
+  std::ranges::sort(rests.readings, {}, place_of);
+  return rests;
+}
+
 }  // namespace
 
 Snapshot laid_over(const Grid& model, const Snapshot& under, const Snapshot& changes) {
-  const Snapshot limits = model.equipment ? following_limits(model, under, changes) : Snapshot();
-  return limits.readings.empty() ? merged(under, changes) : merged(merged(under, limits), changes);
+  const Snapshot implied = model.equipment
+                               ? merged(following_limits(model, under, changes), ended_rests(model, under, changes))
+                               : Snapshot();
+  return implied.readings.empty() ? merged(under, changes) : merged(merged(under, implied), changes);
 }
 
 }  // namespace tieline::grid

@@ -17,6 +17,12 @@ constexpr double unlimited = std::numeric_limits<double>::infinity();
 constexpr double plenty_mw = 1e9;
 /// Of their output. Units with less room cannot be told from those at their limits, nor bear an outage's losses.
 constexpr double least_room = 0.01;
+/// Of unknown size, an outsider can take over from one like it, with the losses. More could hide a blackout.
+constexpr double most_of_share = 2.5;
+/// One that delivers nothing counts as delivering this. So such ones share alike, but replace no other.
+constexpr double trickle_mw = 0.01;
+/// Those without a range share the slack by their flows, and far ahead of the pocket's own units.
+constexpr double weight_of_flow = 1000;
 
 /// Where its owner has stated that the balance is found.
 bool is_first_reference(const Bus& bus) {
@@ -37,21 +43,34 @@ Supply supply_of(const Generator& unit, const UnitControl& control, const Bus& b
           .has_prime_mover = has_range,
           .surplus_mw = unit.pg_mw,
           .spare_mw = most_mw,
-          .room_mw = most_mw - unit.pg_mw - least_room * std::abs(unit.pg_mw)};
+          .room_mw = most_mw - unit.pg_mw - least_room * std::abs(unit.pg_mw),
+          .drawn_mw = std::max(-unit.pg_mw, 0.0)};
 }
 
 Supply supply_of(const Bus& bus) {
   const double drawn_mw = bus.pd_mw + bus.gs_mw;
-  return {.has_prime_mover = is_first_reference(bus), .surplus_mw = -drawn_mw, .spare_mw = -drawn_mw};
+  return {.has_prime_mover = is_first_reference(bus),
+          .surplus_mw = -drawn_mw,
+          .spare_mw = -drawn_mw,
+          .drawn_mw = std::max(drawn_mw + bus.infeed_mw, 0.0)};
 }
 
 bool is_idle_outsider(const Generator& unit) {
   return unit.is_outsider && !unit.in_service;
 }
 
-/// Whether more is known of the network behind a tie than its flow. A voltage alone speaks for one without limits.
+/// Whether more is known of the network behind a tie than its flow. A voltage alone shows that it has units.
 bool has_known_range(double vm_pu, double pmin_mw, double pmax_mw) {
   return (pmin_mw != 0 || pmax_mw != 0) && (vm_pu > 0 || pmax_mw != unlimited);
+}
+
+bool lacks_range(const Generator& outsider) {
+  return outsider.pmax_mw == unlimited || (outsider.pmin_mw == 0 && outsider.pmax_mw == 0);
+}
+
+/// `x_node` still has the flow as its load.
+double delivered_mw(const Bus& x_node) {
+  return std::max(-x_node.pd_mw, trickle_mw);
 }
 
 bool can_feed(double vm_pu, double pmin_mw, double pmax_mw) {
@@ -88,6 +107,14 @@ void Supply::add(const Supply& other) {
   surplus_mw += other.surplus_mw;
   spare_mw += other.spare_mw;
   room_mw += other.room_mw;
+  lacks_range = lacks_range || other.lacks_range;
+  drawn_mw += other.drawn_mw;
+  std::ranges::transform(delivered_mw, other.delivered_mw, delivered_mw.begin(), std::plus());
+}
+
+// The net flow alone can be near zero from the strongest network. So each has a share of the whole load.
+double Supply::most_of_flow(Sign sign) const {
+  return most_of_share * std::max(1.0, drawn_mw / std::max(delivered_mw.at(raw(sign)), trickle_mw));
 }
 
 bool Supply::goes_by_flows() const {
@@ -148,15 +175,21 @@ void add_outsider(std::int32_t branch, const TieDetail& tie, Grid& grid) {
                              .is_outsider = true});
 }
 
-void start_outsider(Generator& outsider, Grid& grid) {
+void start_outsider(Generator& outsider, Grid& grid, double most_of_flow) {
   const Branch& tie = *std::ranges::find(grid.branches, outsider.bus, &Branch::to);
   Bus& x_node = grid.buses[outsider.bus];
+  const double flow_mw = delivered_mw(x_node);
+  const bool goes_by_flow = most_of_flow > 0 && lacks_range(outsider);
   const std::complex<double> drawn_mva(std::exchange(x_node.pd_mw, 0), std::exchange(x_node.qd_mvar, 0));
   const double far_pu = far_voltage_pu(grid.buses[tie.from], tie.circuit,
                                        (drawn_mva + std::complex(x_node.gs_mw, -x_node.bs_mvar)) / grid.base_mva);
   if (!has_known_range(outsider.vg_pu, outsider.pmin_mw, outsider.pmax_mw)) {
     outsider.pmin_mw = -unlimited;
     outsider.pmax_mw = unlimited;
+  }
+  if (goes_by_flow) {
+    outsider.most_mw = most_of_flow * flow_mw;
+    outsider.pmax_mw = weight_of_flow * flow_mw;
   }
   x_node.type = BusType::reference;
   x_node.reference_rank = outsider_rank;
@@ -176,11 +209,11 @@ std::vector<BusIndex> gauges_of_outsiders(const Grid& grid) {
   return buses;
 }
 
-void start_outsiders(const std::function<Sign(BusIndex)>& feeders_at, Grid& grid) {
+void start_outsiders(const std::function<Feeders(BusIndex)>& feeders_at, Grid& grid) {
   for (Generator& unit : grid.generators) {
-    if (const Sign sign = is_idle_outsider(unit) ? sign_of(unit, grid) : Sign::none;
-        sign != Sign::none && sign == feeders_at(unit.bus)) {
-      start_outsider(unit, grid);
+    const Feeders feeders = is_idle_outsider(unit) ? feeders_at(unit.bus) : Feeders();
+    if (feeders.sign != Sign::none && feeders.sign == sign_of(unit, grid)) {
+      start_outsider(unit, grid, feeders.most_of_flow);
     }
   }
 }
@@ -199,7 +232,8 @@ void feed_own_pockets(Grid& grid, Rules rules) {
   start_outsiders(
       [&](BusIndex bus) {
         const Supply& supply = supplies[islands[bus]];
-        return supply.goes_by_size() && !rule::megawatts_make_pockets(rules) ? Sign::none : supply.feeders();
+        const Sign sign = supply.goes_by_size() && !rule::megawatts_make_pockets(rules) ? Sign::none : supply.feeders();
+        return Feeders{sign, rule::flows_bound_outsiders(rules) ? supply.most_of_flow(sign) : 0};
       },
       grid);
 }
@@ -227,14 +261,16 @@ std::vector<Supply> supplies_of(const Grid& grid, const std::vector<int>& part_o
       const bool is_fixed = sign == Sign::none;
       supply = {.infeed_mw = is_fixed ? 0 : -bus.pd_mw,
                 .surplus_mw = is_fixed ? 0 : bus.pd_mw,
-                .spare_mw = sign == Sign::has_voltage ? bus.pd_mw : 0};
+                .spare_mw = sign == Sign::has_voltage ? bus.pd_mw : 0,
+                .lacks_range = !is_fixed && lacks_range(unit)};
       supply.signs.set(raw(sign));
+      supply.delivered_mw.at(raw(sign)) = delivered_mw(bus);
     }
     add(unit.bus, supply);
   }
   for (const DcTerminal& terminal : grid.dc_terminals) {
     const double made_mw = terminal.in_service ? terminal.p_mw : 0;
-    add(terminal.bus, {.surplus_mw = made_mw, .spare_mw = made_mw});
+    add(terminal.bus, {.surplus_mw = made_mw, .spare_mw = made_mw, .drawn_mw = std::max(-made_mw, 0.0)});
   }
   return supplies;
 }

@@ -275,7 +275,8 @@ TableSchema shunt_table() {
                 field<rows, &Shunt::regulates>(flag("regulates", false)),
                 field<rows, &Shunt::regulated_bus>(reference("regulated_bus", Table::bus, no_row)),
                 field<rows, &Shunt::low_pu>(real("low_pu", -unlimited, Range::lower_limit)),
-                field<rows, &Shunt::high_pu>(real("high_pu", unlimited, Range::upper_limit))});
+                field<rows, &Shunt::high_pu>(real("high_pu", unlimited, Range::upper_limit)),
+                field<rows, &Shunt::between_steps>(flag("between_steps", false))});
 }
 
 TableSchema shunt_step_table() {

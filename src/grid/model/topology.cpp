@@ -9,6 +9,7 @@
 #include "grid/model/equipment.hpp"
 #include "grid/model/gauge_loops.hpp"
 #include "grid/model/idle_devices.hpp"
+#include "grid/model/islands.hpp"
 #include "grid/model/moves.hpp"
 #include "grid/model/names.hpp"
 #include "grid/model/pockets.hpp"
@@ -135,6 +136,9 @@ class Merger {
     add_units();
     if (rule::fixed_plants_carry_no_island(rules)) {
       mark_fixed_outputs(grid_);
+    }
+    if (rule::islands_tell_what_is_live(rules)) {
+      stop_regulating_other_islands(grid_);
     }
     if (rule::outsiders_feed_pockets(rules)) {
       for (const std::int32_t tie : topology.outsider_ties) {

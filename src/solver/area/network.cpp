@@ -230,7 +230,8 @@ Unit unit_of(const grid::Generator& generator, grid::BusType type, double base_m
     if (rule::caps_slack_weights(physics.rules)) {
       unit.weight = std::min(unit.weight, greatest_weight_pu);
     }
-    unit.room_up = std::max(generator.pmax_mw - generator.pg_mw, 0.0) / base_mva;
+    const double most_mw = std::isinf(generator.most_mw) ? generator.pmax_mw : generator.most_mw;
+    unit.room_up = std::max(most_mw - generator.pg_mw, 0.0) / base_mva;
     unit.room_down = std::max(generator.pg_mw - generator.pmin_mw, 0.0) / base_mva;
     if (generator.always_shares) {
       unit.room_down = std::max(unit.room_down, std::min(rounding_share_of_pmax * unit.weight, most_rounding_pu));

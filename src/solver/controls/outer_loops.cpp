@@ -25,6 +25,10 @@ std::vector<std::int32_t> ordered_positions(const grid::Movables& movables, cons
     for (const grid::ShuntStep* step : steps) {
       effects.emplace_back(step->b_mvar, step->position);
     }
+    if (const grid::Shunt& shunt = movables.equipment().shunts[watch.device.position]; shunt.rest_mvar() != 0) {
+      const auto near = std::ranges::find(steps, shunt.position, &grid::ShuntStep::position);
+      effects.emplace_back((near == steps.end() ? 0 : (*near)->b_mvar) + shunt.rest_mvar(), grid::as_stated);
+    }
     // Position 0 needs no row. It is no further step if a row gives nothing either.
     const auto stands_for_0 = [present](const grid::ShuntStep* step) {
       return step->position == 0 || (step->b_mvar == 0 && step->g_mw == 0 && present != 0);
@@ -74,7 +78,7 @@ class Steps final : public OuterLoop {
                                                    const Progress& progress) {
     const auto [table, row] = excursion.watch->device;
     const grid::Field field = table == Table::tap ? grid::Field::tap_position : grid::Field::shunt_position;
-    const double present = movables.setting(field, row, progress.moves);
+    const double present = movables.step_of(field, row, progress.moves);
     const std::vector<std::int32_t> positions = ordered_positions(movables, *excursion.watch, excursion.sense, present);
     const auto next = std::ranges::find(positions, present) - positions.begin() + way_of(excursion);
     return next >= 0 && next < std::ssize(positions) ? std::optional(positions[next]) : std::nullopt;

@@ -10,18 +10,6 @@
 #include "solver/islands/settled_area.hpp"
 
 namespace tieline::solver {
-namespace {
-
-/// Each line and peer, and whether that end hangs on a tie.
-auto dc_ends_of(const peer::Outline& outline) {
-  std::multiset<std::tuple<std::uint32_t, std::uint32_t, bool>> ends;
-  for (const peer::DcEnd& end : outline.dc_ends()) {
-    ends.emplace(end.line(), end.peer(), end.has_piece());
-  }
-  return ends;
-}
-
-}  // namespace
 
 using grid::Table;
 
@@ -193,9 +181,7 @@ void AreaControls::add_outlines(const Moves& moves, peer::Stepping& stepping) co
     for (const auto& [name, piece] : pieces.all()) {
       tied_excess_w += name < network.tie_count() ? piece.load_w : -piece.load_w;
     }
-    const auto ends_before = dc_ends_of(base.equivalent().outline());
-    const bool loses_dc_line = !ends_before.empty() && dc_ends_of(outline) != ends_before;
-    stepping.set_unsolvable(stepping.unsolvable() || tied_excess_w < 0 || loses_dc_line);
+    stepping.set_unsolvable(stepping.unsolvable() || tied_excess_w < 0);
     if (outline.SerializeAsString() != base.equivalent().outline().SerializeAsString()) {
       peer::Stepping::Rewired& rewired = *stepping.add_rewired();
       rewired.set_island(island.number);

@@ -6,6 +6,7 @@
 
 #include "base/malformed.hpp"
 #include "solver/continuation/island_base.hpp"
+#include "solver/islands/dark_parts.hpp"
 #include "solver/islands/dc_lines.hpp"
 #include "solver/islands/idle_units.hpp"
 #include "solver/islands/resonance.hpp"
@@ -73,7 +74,9 @@ class BaseDriver final : public ScriptedDriver {
     if (!shared_circuits_.halves().empty()) {
       ties_ = match_halves(outlines_);
     }
+    discount_stray_units(parts_, outlines_);
     fed_pieces_ = co_await feed_pockets(channel, parts_, outlines_);
+    dark_ties_ = dark_ties_of(parts_, outlines_);
     if (physics_.slack == SlackRule::shared) {
       idle_units_ = choose_idle_units(parts_, outlines_);
     }
@@ -160,6 +163,7 @@ class BaseDriver final : public ScriptedDriver {
     }
     *message.mutable_fed_pieces() = fed_pieces_;
     *message.mutable_lone_dc_ends() = dc_lines_.lone;
+    *message.mutable_dark_ties() = dark_ties_;
   }
 
   /// The terms say which outsiders run, whose power is no load.
@@ -327,6 +331,7 @@ class BaseDriver final : public ScriptedDriver {
   IdleUnits idle_units_;
   peer::Circuits shared_circuits_;
   FedPieces fed_pieces_;
+  TieIds dark_ties_;
   TieList ties_;
   std::vector<Part> parts_;
   DcLineList dc_lines_;

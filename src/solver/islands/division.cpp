@@ -4,6 +4,7 @@
 
 #include "base/malformed.hpp"
 #include "base/rules.hpp"
+#include "solver/islands/dark_parts.hpp"
 #include "solver/islands/dc_lines.hpp"
 #include "solver/islands/shared_circuits.hpp"
 #include "solver/islands/shared_pockets.hpp"
@@ -53,6 +54,9 @@ Division::Division(std::shared_ptr<const ModelSolver> solver, grid::Grid at_snap
     run_lone_ends(terms.lone_dc_ends, *grid);
     link_dc_lines(*grid, *pieces_);
     *network = build_network(*grid, physics);
+  }
+  if (rule::islands_tell_what_is_live(physics.rules)) {
+    cut_off_dark_buses(terms.dark_ties, *network, *pieces_, *grid);
   }
   whole_ = {std::move(solver), grid, network};
 }

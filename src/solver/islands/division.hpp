@@ -57,15 +57,16 @@ class Division {
     IdleUnits idle_units;
     google::protobuf::RepeatedPtrField<peer::FedPiece> fed_pieces;
     google::protobuf::RepeatedPtrField<peer::DcEnd> lone_dc_ends;
+    TieIds dark_ties;
 
     /// Of a question of the base case, or of its result.
     static Terms of(const auto& message) {
-      return {message.base_decades(), message.shared_circuits(), IdleUnits::of(message), message.fed_pieces(),
-              message.lone_dc_ends()};
+      return {message.base_decades(), message.shared_circuits(), IdleUnits::of(message),
+              message.fed_pieces(),   message.lone_dc_ends(),    message.dark_ties()};
     }
     [[nodiscard]] bool are_usual() const {
       return base_decades == 0 && shared_circuits.halves().empty() && !idle_units.share && fed_pieces.empty() &&
-             lone_dc_ends.empty();
+             lone_dc_ends.empty() && dark_ties.empty();
     }
   };
 

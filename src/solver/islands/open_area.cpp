@@ -9,6 +9,7 @@
 #include "grid/model/equipment.hpp"
 #include "solver/area/violations.hpp"
 #include "solver/continuation/island_base.hpp"
+#include "solver/islands/dark_parts.hpp"
 #include "solver/islands/dc_lines.hpp"
 #include "solver/islands/idle_units.hpp"
 #include "solver/islands/resonance.hpp"
@@ -80,6 +81,7 @@ class OpenArea final : public AreaCase {
     outline_.set_is_senseless(grid::find_contradiction(*whole_.grid, solver->physics()).has_value());
     outline_.set_may_resonate(grid::may_resonate(*whole_.grid));
     outline_.set_base_decades(base_decades_for(*whole_.grid));
+    declare_watched_pieces(*whole_.grid, *whole_.network, division_->pieces(), outline_);
     declare_supplies(*whole_.grid, division_->pieces(), outline_);
     declare_dc_lines(*whole_.grid, division_->pieces(), outline_);
   }

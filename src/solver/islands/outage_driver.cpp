@@ -343,8 +343,15 @@ class OutageStudy {
     for (const auto& [center, equivalent] : effect.view->equivalents) {
       const peer::Outline& outline =
           effect.rewired.contains(center) ? *effect.rewired.at(center) : equivalent.outline();
+      // Its schemes may have cut an end off from the ties, or stopped it.
+      std::multiset<DcLineId> running;
       for (const peer::DcEnd& end : outline.dc_ends()) {
-        if (center != self_ && !effect.survivor.holds(center, end.piece())) {
+        if (end.has_piece() && effect.survivor.holds(center, end.piece())) {
+          running.insert(id_of(center, end));
+        }
+      }
+      for (const peer::DcEnd& end : equivalent.outline().dc_ends()) {
+        if (center != self_ && running.extract(id_of(center, end)).empty()) {
           lose(id_of(center, end));
         }
       }

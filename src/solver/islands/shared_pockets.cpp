@@ -28,7 +28,10 @@ std::vector<Supply> supplies_by_piece(const grid::Grid& grid, const Pieces& piec
 /// Without its powers.
 Supply supply_behind(const peer::Half& half) {
   const peer::Supply& told = half.supply();
-  return half.has_supply() ? Supply{told.holds_voltage(), told.has_prime_mover(), told.signs()} : Supply{true, true};
+  return {.holds_voltage = told.holds_voltage() || !half.has_supply(),
+          .has_prime_mover = told.has_prime_mover() || !half.has_supply(),
+          .signs = told.signs(),
+          .lacks_range = told.lacks_range()};
 }
 
 struct Sum {
@@ -37,11 +40,12 @@ struct Sum {
 };
 
 Task<Sum> sum_over(Channel& channel, const Part& part, Question::Quantity quantity,
-                   Question::Precision precision = Question::ONE_IN_64) {
+                   Question::Precision precision = Question::ONE_IN_64, Sign sign = Sign::none) {
   for (const auto& [center, pieces] : part.pieces) {
     Question& question = *channel.questions[center].mutable_survey();
     question.set_quantity(quantity);
     question.set_precision(precision);
+    question.set_sign(static_cast<peer::FedPiece::Sign>(sign));
     question.add_groups()->mutable_pieces()->Assign(pieces.begin(), pieces.end());
   }
   co_await channel.exchange();
@@ -67,8 +71,22 @@ Task<double> rough_sum_over(Channel& channel, const Part& part, Question::Quanti
   co_return std::midpoint(sum.low, sum.high);
 }
 
-double amount_of(const Supply& supply, Question::Quantity quantity) {
-  switch (quantity) {
+/// Of an island whose outsiders with that sign feed it.
+Task<double> most_of_flow_in(Channel& channel, const Part& part, Sign sign) {
+  Supply whole;
+  whole.drawn_mw = (co_await sum_over(channel, part, Question::DRAWN)).low;
+  whole.delivered_mw.at(raw(sign)) =
+      (co_await sum_over(channel, part, Question::DELIVERED, Question::ONE_IN_64, sign)).low;
+  co_return whole.most_of_flow(sign);
+}
+
+double amount_of(const Supply& supply, const Question& question) {
+  require(peer::FedPiece::Sign_IsValid(question.sign()), "a pocket's sign is a known one");
+  switch (question.quantity()) {
+    case Question::DRAWN:
+      return supply.drawn_mw;
+    case Question::DELIVERED:
+      return supply.delivered_mw.at(question.sign());
     case Question::SURPLUS:
       return supply.surplus_mw;
     case Question::INFEED:
@@ -123,6 +141,7 @@ void declare_supplies(const grid::Grid& grid, const Pieces& pieces, peer::Outlin
       Supply supply = supplies[half.piece()];
       half.mutable_supply()->set_holds_voltage(supply.holds_voltage);
       half.mutable_supply()->set_has_prime_mover(supply.has_prime_mover);
+      half.mutable_supply()->set_lacks_range(supply.lacks_range);
       half.mutable_supply()->set_signs(supply.signs.reset(raw(Sign::none)).to_ulong());
     }
   }
@@ -143,7 +162,7 @@ peer::SurveyAnswer answer_supply(const grid::Grid& grid, const Pieces& pieces, c
               "only a pocket is asked for its flows");
       together.add(supplies[piece]);
     }
-    add_bounds(amount_of(together, question.quantity()), question, answer);
+    add_bounds(amount_of(together, question), question, answer);
   }
   return answer;
 }
@@ -154,10 +173,12 @@ Task<FedPieces> feed_pockets(Channel& channel, std::vector<Part>& parts, PerCent
     Supply whole;
     Sign recalled = Sign::none;
     bool was_too_small = false;
+    double most_of_flow = 0;
     for_each_half(part, outlines, [&](CenterId, const peer::Half& half) {
       whole.add(supply_behind(half));
       recalled = std::max(recalled, recalled_sign(supply_behind(half)));
       was_too_small = was_too_small || half.supply().was_too_small();
+      most_of_flow = std::max(most_of_flow, half.supply().most_of_flow());
     });
     const bool is_recalled = recalled != Sign::none && !whole.runs_itself() && !whole.has(Sign::has_voltage);
     if (!is_recalled && whole.goes_by_flows()) {
@@ -172,6 +193,9 @@ Task<FedPieces> feed_pockets(Channel& channel, std::vector<Part>& parts, PerCent
       }
     }
     const Sign sign = is_recalled ? recalled : whole.feeders();
+    if (sign != Sign::none && whole.lacks_range && most_of_flow == 0) {
+      most_of_flow = co_await most_of_flow_in(channel, part, sign);
+    }
     std::set<std::pair<CenterId, std::uint32_t>> feeding;
     for_each_half(part, outlines, [&](CenterId center, const peer::Half& half) {
       // A stand-in has no outsider to start. Those that its center had are among its units already.
@@ -185,6 +209,7 @@ Task<FedPieces> feed_pockets(Channel& channel, std::vector<Part>& parts, PerCent
       piece.set_piece(name);
       piece.set_sign(static_cast<peer::FedPiece::Sign>(sign));
       piece.set_is_too_small(whole.goes_by_size() || was_too_small);
+      piece.set_most_of_flow(most_of_flow);
       add_outsider(name, outlines.at(center));
       part.has_unit = true;
     }
@@ -193,11 +218,11 @@ Task<FedPieces> feed_pockets(Channel& channel, std::vector<Part>& parts, PerCent
 }
 
 bool start_outsiders(const FedPieces& fed, CenterId center, const Pieces& pieces, grid::Grid& grid) {
-  std::map<std::int64_t, Sign> own;
+  std::map<std::int64_t, grid::Feeders> own;
   for (const peer::FedPiece& each : fed) {
     require(peer::FedPiece::Sign_IsValid(each.sign()), "a pocket's sign is a known one");
     if (CenterId{each.center()} == center) {
-      own[each.piece()] = static_cast<Sign>(each.sign());
+      own[each.piece()] = {static_cast<Sign>(each.sign()), each.most_of_flow()};
     }
   }
   if (own.empty()) {
@@ -222,6 +247,7 @@ void recall_supplies(const peer::BaseResult& last, peer::Outline& outline) {
         supply.Clear();
         supply.set_signs(1U << static_cast<unsigned>(piece->sign()) | 1U << raw(Sign::none));
         supply.set_was_too_small(piece->is_too_small());
+        supply.set_most_of_flow(piece->most_of_flow());
       }
     }
   }

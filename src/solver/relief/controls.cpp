@@ -139,7 +139,9 @@ class Listing {
   void add_shunts() {
     std::map<std::int32_t, std::vector<Control::Step>> steps;
     for (const grid::ShuntStep& step : stated_.equipment->shunt_steps) {
-      steps[step.shunt].push_back({step.position, step.b_mvar});
+      const grid::Shunt& shunt = stated_.equipment->shunts[step.shunt];
+      steps[step.shunt].push_back(
+          {step.position, step.b_mvar + (step.position == shunt.position ? shunt.rest_mvar() : 0)});
     }
     for (std::int32_t row = 0; row < std::ssize(stated_.equipment->shunts); ++row) {
       if (const grid::Shunt& shunt = stated_.equipment->shunts[row]; shunt.in_service) {

@@ -14,7 +14,8 @@ from tieline.importer.cgmes.passive import Passive
 from tieline.importer.cgmes.regulation import controls_of, sign_at, voltage_bands
 from tieline.importer.circuits import ENDS, add_branches, add_three_windings, add_two_windings
 from tieline.importer.model import NONE, Model
-from tieline.importer.refusal import listed, refuse, solved_elsewhere
+from tieline.importer.positions import present_positions
+from tieline.importer.refusal import listed, refuse
 
 AT_FAR_END = {"ratio": -1, "r_factor": 0.5, "x_factor": 0.5, "g_factor": -0.5, "b_factor": -0.5}
 """The steps of a tap at the second of two windings are stated at the first. These powers of them are linear again."""
@@ -86,13 +87,13 @@ class Branches:
         unstated = ids[np.isnan(stated)]
         model.remarks += listed("tap changers that the SSH does not state, taken at their normal step", unstated)
         stated[np.isnan(stated)] = objects.required("TapChanger.normalStep", unstated)
-        model.remarks += solved_elsewhere(
-            ids, stated, objects.solved("SvTapStep.position", "SvTapStep.TapChanger", ids)
-        )
         steps = self._passive.steps.assign(tap=taps.index.get_indexer(self._passive.steps.index))
         low = np.maximum(steps.groupby("tap").position.min(), objects.numbers("TapChanger.lowStep", ids))
         high = np.minimum(steps.groupby("tap").position.max(), objects.numbers("TapChanger.highStep", ids))
         refuse("objects whose TapChanger.step is out of its range", ids[(stated < low) | (stated > high)])
+        controls = controls_of(objects, self._layout, model, ids)
+        solved = objects.solved("SvTapStep.position", "SvTapStep.TapChanger", ids)
+        stated = present_positions(model, ids, stated, solved, controls["mode"] != "", (low, high))
         steps = steps[steps.position.between(low.to_numpy()[steps.tap], high.to_numpy()[steps.tap])]
 
         steps, positions = steps.set_index(["tap", "position"]).sort_index(), np.round(stated).astype(int)
@@ -108,13 +109,12 @@ class Branches:
         names = pd.Series(model["branch"].name.to_numpy()[branches] + " " + taps.what.to_numpy())
         earlier = names.groupby(names).cumcount()
         names = names.where(earlier == 0, names + " " + (earlier + 1).astype(str))
-        model.add("tap", name=names, branch=branches, position=positions, **self._tap_controls(branches))
+        model.add("tap", name=names, branch=branches, position=positions, **self._tap_controls(branches, controls))
         model.add("tap_step", **dict(steps.reset_index().items()))
 
-    def _tap_controls(self, branches: Any) -> dict[str, Any]:
+    def _tap_controls(self, branches: Any, controls: pd.DataFrame) -> dict[str, Any]:
         """A tap keeps a voltage, or a flow of its own branch."""
         layout, taps = self._layout, self._passive.taps
-        controls = controls_of(self._objects, layout, self._model, taps.index.to_numpy(object))
         is_phase = (taps.what == "phase").to_numpy()
         regulates, low, high = voltage_bands(controls.assign(mode=controls["mode"].where(~is_phase, "")), layout)
         watched, ends = np.where(regulates, controls.bus, NONE), np.full(len(taps), "from", dtype=object)

@@ -23,7 +23,8 @@ from tieline.importer.injections import (
     voltage_regulation,
 )
 from tieline.importer.model import BASE_MVA, NONE, POOLED, Model
-from tieline.importer.refusal import listed, refuse, solved_elsewhere
+from tieline.importer.positions import present_positions
+from tieline.importer.refusal import listed, refuse
 
 CURVES = (
     "SynchronousMachine.InitialReactiveCapabilityCurve EquivalentInjection.ReactiveCapabilityCurve "
@@ -142,12 +143,12 @@ class Devices:
         solved = objects.solved(
             "SvShuntCompensatorSections.sections", "SvShuntCompensatorSections.ShuntCompensator", names
         )
-        model.remarks += solved_elsewhere(names, stated, solved)
+        controls = controls_of(objects, self._layout, model, names)
+        stated = present_positions(model, names, stated, solved, controls["mode"] != "", (0, counts - 1))
         positions, rest = np.round(stated).astype(int), np.zeros(len(names), complex)
         for row in np.flatnonzero(positions != stated):
             rest[row] = np.interp(stated[row], np.arange(counts[row]), ladders[row]) - ladders[row][positions[row]]
 
-        controls = controls_of(objects, self._layout, model, names)
         regulates, low, high = voltage_bands(controls, self._layout)
         lost = names[(controls["mode"] != "") & ~regulates]
         model.remarks += listed("controls of shunts that keep no voltage, left out", lost)
@@ -160,6 +161,7 @@ class Devices:
             position=positions,
             g_mw=rest.real,
             b_mvar=rest.imag,
+            between_steps=True,
             regulates=regulates,
             regulated_bus=np.where(regulates, controls.bus, NONE),
             low_pu=low,

@@ -32,6 +32,7 @@ BY_CONTENT = {
     "boundary": f"{POINT_NODE} ConnectivityNode.boundaryPoint TopologicalNode.boundaryPoint BaseVoltage.nominalVoltage",
 }
 """For a file whose header names no profile."""
+BEARING_RESULTS = b"SvInjection", b"poleLossP", b"SvTapStep", b"SvShuntCompensatorSections"
 
 
 @dataclass(frozen=True)
@@ -67,7 +68,7 @@ class Profile:
     def is_only_solution(self) -> bool:
         """Of an SV: it is surely whole, and has no value that bears on the flows. That shows without parsing it."""
         is_whole = self.content[-100:].rstrip().endswith(b"RDF>")
-        return is_whole and b"SvInjection" not in self.content and b"poleLossP" not in self.content
+        return is_whole and not any(word in self.content for word in BEARING_RESULTS)
 
     def stated(self, key: str) -> list[str]:
         return self.header.get(key, [])

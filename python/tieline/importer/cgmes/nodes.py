@@ -8,7 +8,7 @@ import pandas as pd
 from tieline.importer.cgmes.classes import BREAKERS, SWITCHES
 from tieline.importer.cgmes.layout import Layout
 from tieline.importer.cgmes.objects import Objects
-from tieline.importer.injections import add_loads
+from tieline.importer.mismatches import add_as_loads
 from tieline.importer.model import NONE, Model
 from tieline.importer.refusal import listed, refuse
 from tieline.importer.stated_voltages import set_voltages
@@ -100,6 +100,6 @@ def add_mismatches(objects: Objects, layout: Layout, model: Model) -> None:
     mw, mvar = objects.numbers("SvInjection.pInjection", names, 0), objects.numbers("SvInjection.qInjection", names, 0)
     counts, found = (mw != 0) | (mvar != 0), buses != NONE
     refuse("SvInjection objects at a node that the TP lacks; export the TP with it", names[counts & ~found])
-    add_loads(model, names[found], "", buses[found], 0.0 - mw[found], 0.0 - mvar[found], True)
+    add_as_loads(model, names[found], buses[found], 0.0 - mw[found], 0.0 - mvar[found])
     what = "SvInjection objects, taken as flowing into their buses as the profile says, though some tools mean a load"
     model.remarks += listed(what, names[counts])

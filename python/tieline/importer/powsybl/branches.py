@@ -11,12 +11,13 @@ from pypowsybl.network import Network
 from tieline.importer.borders import Point
 from tieline.importer.circuits import add_branches, add_three_windings, add_two_windings, complex_of, tap_steps
 from tieline.importer.model import NONE, Model
+from tieline.importer.positions import present_positions
 from tieline.importer.powsybl.boundaries import add_boundary_lines
 from tieline.importer.powsybl.details import Details
 from tieline.importer.powsybl.limits import add_limits
 from tieline.importer.powsybl.nodes import Nodes
 from tieline.importer.powsybl.tables import names_of
-from tieline.importer.refusal import listed, solved_elsewhere
+from tieline.importer.refusal import listed
 
 
 class Branches:
@@ -78,8 +79,10 @@ class Branches:
         ends = ends[ends.element.isin(taps.index)]
         branch = ends.set_index(["element", "side"]).branch.reindex(keys(taps)).to_numpy(int)
         names = self._model["branch"].name.to_numpy()[branch] + f" {what}"
-        self._model.remarks += solved_elsewhere(names, taps.tap, taps.solved_tap_position)
-        rows = self._model.add("tap", name=names, branch=branch, position=taps.tap, **control)
+        positions = present_positions(
+            self._model, names, taps.tap, taps.solved_tap_position, taps.regulating, (taps.low_tap, taps.high_tap)
+        )
+        rows = self._model.add("tap", name=names, branch=branch, position=positions.astype(int), **control)
         self._model.add("tap_step", tap=rows[keys(taps).get_indexer(keys(steps))], **dict(tap_steps(steps).items()))
 
     def _add_ratio_taps(self, ends: pd.DataFrame) -> None:

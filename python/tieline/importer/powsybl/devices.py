@@ -19,11 +19,13 @@ from tieline.importer.injections import (
     add_units,
     voltage_regulation,
 )
+from tieline.importer.mismatches import add_as_loads
 from tieline.importer.model import BASE_MVA, NONE, Model
+from tieline.importer.positions import present_positions
 from tieline.importer.powsybl.details import Details
 from tieline.importer.powsybl.nodes import Nodes
 from tieline.importer.powsybl.tables import bounded, is_remote, names_of
-from tieline.importer.refusal import listed, refuse, solved_elsewhere
+from tieline.importer.refusal import listed, refuse
 
 
 class Devices:
@@ -52,13 +54,14 @@ class Devices:
         buses = buses[(buses != 0).any(axis=1)]
         if len(buses):  # A state estimator's mismatches.
             names, at = names_of(buses.index) + " mismatch", self._nodes.first_on(buses.index)
-            add_loads(self._model, names, "", at, buses.fictitious_p0, buses.fictitious_q0, True)
+            add_as_loads(self._model, names, at, buses.fictitious_p0, buses.fictitious_q0)
 
     def _add_shunts(self) -> None:
         shunts, (names, labels, bus), connected = self._placed("shunt_compensators")
         watched = self._nodes.watched(shunts.regulated_element_id, shunts.regulating_bus_id)
         regulates = shunts.regulating.to_numpy(bool) & (watched != NONE)
-        self._model.remarks += solved_elsewhere(names, shunts.section_count, shunts.solved_section_count)
+        stated, solved, ends = shunts.section_count, shunts.solved_section_count, (0, shunts.max_section_count)
+        positions = present_positions(self._model, names, stated, solved, shunts.regulating, ends)
         half_band = shunts.target_deadband.fillna(0) / 2
         rows = self._model.add(
             "shunt",
@@ -66,7 +69,7 @@ class Devices:
             label=labels,
             bus=bus,
             status=connected,
-            position=shunts.section_count,
+            position=positions.astype(int),
             regulates=regulates,
             regulated_bus=np.where(regulates, watched, NONE),
             low_pu=((shunts.target_v - half_band) / self._nodes.kv[watched]).where(regulates),

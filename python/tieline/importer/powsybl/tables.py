@@ -23,7 +23,8 @@ EQUIPMENT = {
     "loads": ([""], "p0 q0"),
     "shunt_compensators": (
         [""],
-        "model_type section_count solved_section_count regulating target_v target_deadband regulated_element_id "
+        "model_type section_count solved_section_count max_section_count regulating target_v target_deadband "
+        "regulated_element_id "
         "regulating_bus_id",
     ),
     "vsc_converter_stations": ([""], f"{REGULATION} loss_factor min_q_at_target_p max_q_at_target_p"),
