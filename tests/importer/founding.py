@@ -35,12 +35,12 @@ def federated(program, folder, names, *settings):
 
 
 @contextmanager
-def founded(program, folder, files, *shared_options, by_area=False):
+def founded(program, folder, files, *shared_options, by_area=False, settings=()):
     """By name, each center's replica and importer."""
     options = {name: [*shared_options, *(["--area", str(index)] * by_area)] for index, name in enumerate(files, 1)}
     for name, file in files.items():
         program.succeed("import", file, folder / name / "model", "--own", *options[name])
-    with federated(program, folder, files) as federations, ExitStack() as stack:
+    with federated(program, folder, files, *settings) as federations, ExitStack() as stack:
         centers = {}
         for name, federation in federations.items():
             watcher = Watcher(

@@ -72,7 +72,8 @@ def fed_from_above(ratio):
 
 def test_the_taps_of_a_non_members_infeeds_step(program, tmp_path):
     cases = [solved(program, tmp_path, fed_from_above(ratio)) for ratio in (1.0, 0.9875)]
-    with own_files(program, tmp_path, {"own": raw(cases[0])}, "--settle") as centers:
+    (first := tmp_path / "first.raw").write_bytes(raw(cases[0]))
+    with founded(program, tmp_path, {"own": first}, by_area=True, settings=["--settle"]) as centers:
         replica, watcher = centers["own"]
         for cycle, (case, ratio) in enumerate(zip(cases, (1.0, 0.9875), strict=True), 1):
             submitted(watcher.take(f"{cycle}.raw", raw(case)))

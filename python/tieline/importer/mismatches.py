@@ -1,4 +1,4 @@
-"""What an estimator could not assign to any load or unit. It comes and goes, so it is a bus's reading and no equipment."""
+"""What an estimator could not assign to any load or unit. It comes and goes, so it is a reading of its bus."""
 
 from __future__ import annotations
 

@@ -274,7 +274,7 @@ def _cut_branches(model: Model, inside: Any, options: Options, case: Case | None
 
 
 def _cut_taps(model: Model, inside: Any, leaves: Any, arrives: Any, paired: frozenset[str] | None) -> None:
-    """A tie's tap belongs to the center at its from end. If that is no member, the center whose voltage it keeps has it."""
+    """A tie's tap belongs to the center at its from end. If that is no member, it goes to the one that it serves."""
     taps, branches = model["tap"], model["branch"]
     stems = branches.filter(["boundary", "former_boundary"]).map(lambda name: str(name).partition(" rank ")[0])
     is_unpaired = ~stems.isin([name.partition(" rank ")[0] for name in paired or ()]).any(axis=1) & (paired is not None)

@@ -43,7 +43,7 @@ def _combinations(elements: list[float]) -> set[float] | None:
 
 
 def add_switched_shunts(case: Case, model: Model) -> None:
-    """Positions count from 1 at the lowest step. What BINIT has beyond the nearest step is the shunt's own admittance."""
+    """Positions count from 1 at the lowest step. What BINIT has beyond the nearest step is the shunt's own part."""
     if (stated := case["swshunt"]).empty:
         return
     ladders, thinned = [], []
