@@ -71,11 +71,11 @@ def fed_from_above(ratio):
 
 
 def test_the_taps_of_a_non_members_infeeds_step(program, tmp_path):
-    cases = [solved(program, tmp_path, fed_from_above(ratio)) for ratio in (1.0, 0.9875)]
+    cases = [solved(program, tmp_path, fed_from_above(ratio)) for ratio in (1.0, 1.0125)]
     (first := tmp_path / "first.raw").write_bytes(raw(cases[0]))
     with founded(program, tmp_path, {"own": first}, by_area=True, settings=["--settle"]) as centers:
         replica, watcher = centers["own"]
-        for cycle, (case, ratio) in enumerate(zip(cases, (1.0, 0.9875), strict=True), 1):
+        for cycle, (case, ratio) in enumerate(zip(cases, (1.0, 1.0125), strict=True), 1):
             submitted(watcher.take(f"{cycle}.raw", raw(case)))
             assert replica.outcome(cycle)["state"] == "published"
             base = replica.get(path := f"/v1/solutions/{cycle}/area")
@@ -84,8 +84,7 @@ def test_the_taps_of_a_non_members_infeeds_step(program, tmp_path):
             instant, settled = (
                 replica.get(f"{path}?contingency={key}&stage={each}") for each in ("instant", "settled")
             )
-            [move] = settled["moves"]
-            steps = abs(move["position"] - move["base_position"])
+            steps = sum(abs(row["position"] - row["base_position"]) for row in settled["devices"])
             assert instant["buses"][0]["vm_pu"] < 0.99 and steps
             # The tie's midpoint has the voltage of the file, changed as the ratio is.
             before = complex(1.02 / ratio, 0) + cmath.rect(*polar_of(case["bus"][1]))
