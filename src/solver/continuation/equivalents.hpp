@@ -70,11 +70,8 @@ struct Parties {
   [[nodiscard]] bool tests_briefly() const { return !others.empty() && x_count > continuation::small_network_ties; }
   /// A search can pass all their limits, however many buses and ties lie between them.
   [[nodiscard]] bool has_few_plants() const;
-  /// Going from limit to limit is a last resort, and jobs are worth a thread each.
-  [[nodiscard]] bool is_large() const {
-    return (x_count > continuation::small_network_ties || own_active_buses > continuation::modest_area_buses) &&
-           !has_few_plants();
-  }
+  /// Going from limit to limit is a last resort, and jobs are worth a thread each. The owner itself may be small.
+  [[nodiscard]] bool is_large() const { return !has_few_plants(); }
 };
 
 /// The moves that an area has made, from the last one back.
