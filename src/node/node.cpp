@@ -309,6 +309,13 @@ Replica::Observer Node::reporter() {
             heap_.after_snapshot();
           },
       .counted = [this](std::string_view event) { metrics_.count(event); },
+      .model_prepared =
+          [this](const grid::Model& model) {
+            // One that comes back to a federation at work has to catch up, and may be started only to be read.
+            if (!replica_.ledger().latest_published()) {
+              heap_.prepare_for(model.grid.buses.size(), model.outages.size());
+            }
+          },
       .histories_compared =
           [this] { metrics_.other_histories.Set(static_cast<double>(replica_.ledger().other_histories().size())); }};
 }

@@ -60,8 +60,9 @@ Replica::Replica(Setup setup, Ports ports)
       store_(store::ReplicatedStore::create(setup_.self, setup_.membership.at(setup_.self.center), setup_.retention,
                                             witness_, ports.runtime, ports.disk, history_check_, store_events(),
                                             setup_.host, setup_.former_host)),
-      model_cache_(round::ModelCache::create(setup_.self.center, setup_.center_key, setup_.settings.physics,
-                                             ports.runtime, *store_)),
+      model_cache_(round::ModelCache::create(
+          setup_.self.center, setup_.center_key, setup_.settings.physics, ports.runtime, *store_,
+          [this](const auto& solver) { tell(&Observer::model_prepared, solver->model()); })),
       rounds_(round::Rounds::create({.self = setup_.self,
                                      .membership = setup_.membership,
                                      .settings = setup_.settings,

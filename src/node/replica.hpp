@@ -60,6 +60,8 @@ class Replica {
     std::function<void(SnapshotId)> refused;
     std::function<void(const round::Timeline&)> finished;
     std::function<void(std::string_view what)> counted;
+    /// It is ready to solve snapshots.
+    std::function<void(const grid::Model&)> model_prepared;
     /// As Ledger::Events::superseded.
     Task superseded;
     /// As Ledger::Events::histories_compared.

@@ -31,8 +31,13 @@ solver::OutageKey outage_key(std::string_view center_key, const grid::Outage& ou
 class RecentModels final : public ModelCache {
  public:
   RecentModels(CenterId center, std::string center_key, Physics physics, Runtime& runtime,
-               store::ReplicatedStore& store)
-      : center_(center), center_key_(std::move(center_key)), physics_(physics), store_(store), scope_(runtime) {}
+               store::ReplicatedStore& store, Loaded prepared)
+      : center_(center),
+        center_key_(std::move(center_key)),
+        physics_(physics),
+        store_(store),
+        prepared_(std::move(prepared)),
+        scope_(runtime) {}
 
   void load(const Digest& model, Loaded done) override {
     std::erase(in_use_, model);
@@ -76,6 +81,9 @@ class RecentModels final : public ModelCache {
   void finish(const Digest& model, const Solver& solver) {
     if (solver) {
       ready_.emplace_front(model, solver);
+      if (std::ranges::count(in_use_, model) > 0) {
+        prepared_(solver);
+      }
     }
     if (ready_.size() > models_kept) {
       const auto is_spare = [&](const Ready& ready) { return std::ranges::count(in_use_, ready.first) == 0; };
@@ -95,6 +103,7 @@ class RecentModels final : public ModelCache {
   std::string center_key_;
   Physics physics_;
   store::ReplicatedStore& store_;
+  Loaded prepared_;
   std::list<Ready> ready_;    ///< Most recently used first.
   std::list<Digest> in_use_;  ///< The last that were loaded to solve.
   std::map<Digest, std::vector<Loaded>> loading_;
@@ -158,8 +167,8 @@ Blob submission_blob(std::string_view center_key, SnapshotId snapshot, const Dig
 }
 
 std::unique_ptr<ModelCache> ModelCache::create(CenterId center, std::string center_key, Physics physics,
-                                               Runtime& runtime, store::ReplicatedStore& store) {
-  return std::make_unique<RecentModels>(center, std::move(center_key), physics, runtime, store);
+                                               Runtime& runtime, store::ReplicatedStore& store, Loaded prepared) {
+  return std::make_unique<RecentModels>(center, std::move(center_key), physics, runtime, store, std::move(prepared));
 }
 
 }  // namespace tieline::round

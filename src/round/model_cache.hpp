@@ -35,8 +35,9 @@ class ModelCache {
  public:
   using Loaded = std::function<void(std::shared_ptr<const solver::AreaSolver>)>;
 
+  /// `prepared` hears of each model that becomes ready to solve snapshots.
   static std::unique_ptr<ModelCache> create(CenterId center, std::string center_key, Physics physics, Runtime& runtime,
-                                            store::ReplicatedStore& store);
+                                            store::ReplicatedStore& store, Loaded prepared);
 
   virtual ~ModelCache() = default;
   /// Gives null if no replica in reach has the model.

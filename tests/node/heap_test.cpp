@@ -14,7 +14,7 @@ namespace {
 
 constexpr std::size_t mb = 1 << 20;
 constexpr std::size_t plenty = 100'000 * mb;
-constexpr PageCounts at_rest{.used = 20 * mb};
+constexpr PageCounts at_rest{.blocks = 20 * mb, .used = 40 * mb};
 
 TEST(HeapBound, KeepsWhatTheLastSnapshotNeededAndForgetsATurnAsCombiner) {
   HeapBound bound(1, plenty);
@@ -26,18 +26,28 @@ TEST(HeapBound, KeepsWhatTheLastSnapshotNeededAndForgetsATurnAsCombiner) {
 }
 
 TEST(HeapBound, DoesNotGrowWithTheMemoryOfTheMachine) {
-  for (const auto& [replicas, most_free] : {std::pair(1U, 2048 * mb), {4U, 512 * mb}, {42U, 96 * mb}}) {
+  for (const auto& [replicas, most_free] : {std::pair(1U, 2048 * mb), {4U, 512 * mb}, {42U, 128 * mb}}) {
     HeapBound bound(replicas, plenty);
-    EXPECT_EQ(bound.kept_bytes(at_rest), at_rest.used + most_free);
+    EXPECT_EQ(bound.kept_bytes(at_rest), at_rest.blocks + most_free);
     bound.note_snapshot(5000 * mb, at_rest, plenty);
-    EXPECT_EQ(bound.kept_bytes(at_rest), at_rest.used + most_free);
+    EXPECT_EQ(bound.kept_bytes(at_rest), at_rest.blocks + most_free);
   }
 }
 
 TEST(HeapBound, ShrinksWithTheMemoryThatIsLeft) {
   HeapBound bound(2, plenty);
   bound.note_snapshot(1000 * mb, at_rest, 400 * mb);
-  EXPECT_EQ(bound.kept_bytes(at_rest), at_rest.used + 50 * mb);
+  EXPECT_EQ(bound.kept_bytes(at_rest), at_rest.blocks + 50 * mb);
+}
+
+TEST(HeapBound, ExpectsAFirstSnapshotByTheModelAndWithinTheBound) {
+  HeapBound bound(1, plenty);
+  EXPECT_LT(bound.first_need_bytes(100, 100, at_rest), 2 * mb);
+  EXPECT_LT(bound.first_need_bytes(20'000, 0, at_rest), 200 * mb);
+  EXPECT_GT(bound.first_need_bytes(20'000, 10'000, at_rest), 1000 * mb);
+  EXPECT_EQ(bound.first_need_bytes(1'000'000, 10'000, at_rest), bound.kept_bytes(at_rest));
+  bound.note_snapshot(60 * mb, at_rest, plenty);
+  EXPECT_EQ(bound.first_need_bytes(20'000, 10'000, at_rest), 0);
 }
 
 /// Blocks of 3 MB, written to.
@@ -60,10 +70,6 @@ void take_and_free(std::size_t bytes) {
   const Taken taken(bytes);
 }
 
-std::size_t resident_pages_bytes() {
-  return count_pages().used + count_pages().free;
-}
-
 TEST(HugePages, GoBackDownToTheBoundAndTheRestServeTheNextSnapshot) {
   release_free_pages();
   const std::size_t at_first = count_pages().used;
@@ -76,11 +82,23 @@ TEST(HugePages, GoBackDownToTheBoundAndTheRestServeTheNextSnapshot) {
   const std::size_t before = resident_bytes();
   const std::size_t kept = at_first + 100 * mb;
   release_free_pages(kept);
-  EXPECT_EQ(resident_pages_bytes(), kept);
+  EXPECT_EQ(count_pages().resident(), kept);
   EXPECT_LT(resident_bytes() + 280 * mb, before);
 
   const Taken second(70 * mb);
-  EXPECT_EQ(resident_pages_bytes(), kept);
+  EXPECT_EQ(count_pages().resident(), kept);
+}
+
+TEST(HugePages, ThatAreFaultedInBeforehandServeTheFirstSnapshot) {
+  release_free_pages();
+  const std::size_t before = resident_bytes();
+  while (count_pages().free < 300 * mb) {
+    ASSERT_TRUE(add_free_page());
+  }
+  EXPECT_GT(resident_bytes(), before + 290 * mb);
+  const std::size_t prepared = count_pages().resident();
+  const Taken first(270 * mb);
+  EXPECT_EQ(count_pages().resident(), prepared);
 }
 
 TEST(HugePages, StayWhileTheyAreTakenAgainAndAgain) {

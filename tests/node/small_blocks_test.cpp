@@ -38,7 +38,7 @@ void churn(Blocks& blocks, int more, std::mt19937& random) {
 }
 
 TEST(SmallBlocks, NeverOverlapAndAllGoBackThoughOtherThreadsFreeThem) {
-  const std::size_t before = large_bytes_in_use();
+  const std::size_t before = count_pages().blocks;
   std::vector<Blocks> sets(4);
   for (int round = 10; round >= 0; --round) {
     std::vector<std::jthread> threads;
@@ -51,9 +51,9 @@ TEST(SmallBlocks, NeverOverlapAndAllGoBackThoughOtherThreadsFreeThem) {
     }
   }
   sets.clear();
-  EXPECT_LT(large_bytes_in_use(), before + (12 << 20));
+  EXPECT_LT(count_pages().blocks, before + (12 << 20));
   empty_block_cache();
-  EXPECT_LT(large_bytes_in_use(), before + (100 << 10));
+  EXPECT_LT(count_pages().blocks, before + (100 << 10));
 }
 
 TEST(LargeBlocks, JoinAgainSoThatWholeHugePagesGoBackAndThoseInUseStay) {

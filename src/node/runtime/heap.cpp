@@ -13,9 +13,9 @@
 namespace tieline::node {
 namespace {
 
-/// The replicas of a machine share the first, but each may keep the second.
+/// The replicas of a machine share the first, but each may keep the second. Holes between blocks in use count too.
 constexpr std::size_t free_bytes_of_a_machine = std::size_t{2} << 30;
-constexpr std::size_t free_bytes_of_a_replica = 96 << 20;
+constexpr std::size_t free_bytes_of_a_replica = 128 << 20;
 /// Together they keep no more than one such part of the memory that is available.
 constexpr std::size_t parts_of_available = 4;
 
@@ -32,16 +32,50 @@ std::size_t HeapBound::most_free_of(std::size_t available_bytes) const {
 void HeapBound::note_snapshot(std::size_t peak_bytes, PageCounts now, std::size_t available_bytes) {
   most_free_bytes_ = most_free_of(available_bytes);
   // Like snapshots differ by less than a quarter.
-  level_bytes_ = std::min(peak_bytes + peak_bytes / 4, now.used + most_free_bytes_);
+  level_bytes_ = std::min(peak_bytes + peak_bytes / 4, now.blocks + most_free_bytes_);
 }
 
 std::size_t HeapBound::kept_bytes(PageCounts now) const {
-  return std::min(level_bytes_, now.used + most_free_bytes_);
+  const std::size_t most_bytes = now.blocks + most_free_bytes_;
+  return std::min(level_bytes_.value_or(most_bytes), most_bytes);
+}
+
+std::size_t HeapBound::first_need_bytes(std::size_t buses, std::size_t outages, PageCounts now) const {
+  // Measured, for each bus. The windows bound what a long list takes.
+  constexpr std::size_t base_bytes = 8 << 10;
+  constexpr std::size_t outage_bytes = 96;
+  constexpr std::size_t most_bytes = 64 << 10;
+  return level_bytes_ ? 0
+                      : std::min(buses * std::min(base_bytes + outages * outage_bytes, most_bytes), kept_bytes(now));
 }
 
 HeapKeeper::HeapKeeper(Runtime& runtime, unsigned replicas_on_host)
     : runtime_(runtime), bound_(replicas_on_host, available_bytes()) {
   sweep();
+}
+
+// Each job is short, so that reads and a snapshot that comes meanwhile get their turn.
+void HeapKeeper::prepare_for(std::size_t buses, std::size_t outages) {
+  constexpr std::size_t pages_in_a_job = 8;
+  const PageCounts now = count_pages();
+  const std::size_t need_bytes = bound_.first_need_bytes(buses, outages, now);
+  const std::size_t pages = (need_bytes - std::min(need_bytes, now.resident())) / huge_page_bytes;
+  if (pages == 0) {
+    return;
+  }
+  const auto left = std::make_shared<std::size_t>(std::min(pages, pages_in_a_job));
+  runtime_.compute(
+      Urgency::background,
+      [left] {
+        while (*left > 0 && add_free_page()) {
+          --*left;
+        }
+      },
+      [=, this] {
+        if (*left == 0) {
+          prepare_for(buses, outages);
+        }
+      });
 }
 
 void HeapKeeper::after_snapshot() {
@@ -66,7 +100,7 @@ void HeapKeeper::sweep() {
   constexpr auto long_gap = std::chrono::milliseconds(1000);
   const PageCounts now = count_pages();
   const std::size_t kept_bytes = bound_.kept_bytes(now);
-  if (now.free == 0 || now.used + now.free < kept_bytes + huge_page_bytes) {
+  if (now.free == 0 || now.resident() < kept_bytes + huge_page_bytes) {
     runtime_.after(long_gap, [this] { sweep(); });
     return;
   }
@@ -86,8 +120,7 @@ std::size_t resident_bytes() {
 
 void trim_c_heap(std::size_t much_bytes) {
   const struct mallinfo2 heap = mallinfo2();
-  const PageCounts pages = count_pages();
-  if (resident_bytes() > heap.uordblks + heap.hblkhd + pages.used + pages.free + much_bytes) {
+  if (resident_bytes() > heap.uordblks + heap.hblkhd + count_pages().resident() + much_bytes) {
     malloc_trim(0);
   }
 }

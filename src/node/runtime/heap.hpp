@@ -5,7 +5,7 @@
 // journal/decisions/runtime/a-bound-on-free-pages.md.
 
 #include <cstddef>
-#include <limits>
+#include <optional>
 
 #include "base/ports.hpp"
 #include "node/runtime/huge_pages.hpp"
@@ -20,13 +20,15 @@ class HeapBound {
   /// A snapshot has ended, which used `peak_bytes` of pages at once.
   void note_snapshot(std::size_t peak_bytes, PageCounts now, std::size_t available_bytes);
   [[nodiscard]] std::size_t kept_bytes(PageCounts now) const;
+  /// What the first snapshot of a model of that size is likely to need, as far as it may be kept. After that it is 0.
+  [[nodiscard]] std::size_t first_need_bytes(std::size_t buses, std::size_t outages, PageCounts now) const;
 
  private:
   [[nodiscard]] std::size_t most_free_of(std::size_t available_bytes) const;
 
   unsigned replicas_on_host_;
   std::size_t most_free_bytes_;
-  std::size_t level_bytes_ = std::numeric_limits<std::size_t>::max();
+  std::optional<std::size_t> level_bytes_;  ///< Empty before the first snapshot.
 };
 
 /// Holds the heap to that, from its construction on. It belongs to the protocol thread.
@@ -34,6 +36,8 @@ class HeapKeeper {
  public:
   HeapKeeper(Runtime& runtime, unsigned replicas_on_host);
 
+  /// Faults pages in, in the background. A virtual machine can take seconds for each GB that it has not used lately.
+  void prepare_for(std::size_t buses, std::size_t outages);
   void after_snapshot();
 
  private:

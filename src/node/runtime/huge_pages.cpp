@@ -42,6 +42,7 @@ std::optional<HugePages::Region> HugePages::map_region() {
 
 void HugePages::occupy(Region region, const std::byte* first, std::size_t bytes) {
   Pages& pages = regions_[region];
+  counts_.blocks += bytes;
   const std::uint64_t touched = pages.under(first, bytes);
   for (std::uint64_t rest = touched; rest != 0; rest &= rest - 1) {
     ++pages.blocks[std::countr_zero(rest)];
@@ -58,6 +59,7 @@ void HugePages::occupy(Region region, const std::byte* first, std::size_t bytes)
 
 void HugePages::vacate(Region region, const std::byte* first, std::size_t bytes) {
   Pages& pages = regions_[region];
+  counts_.blocks -= bytes;
   for (std::uint64_t rest = pages.under(first, bytes); rest != 0; rest &= rest - 1) {
     if (const int page = std::countr_zero(rest); --pages.blocks[page] == 0) {
       pages.used &= ~mask_of(page, page);
@@ -71,6 +73,18 @@ bool HugePages::are_resident(Region region, const std::byte* first, std::size_t 
   return (regions_[region].under(first, bytes) & ~regions_[region].resident) == 0;
 }
 
+std::byte* HugePages::first_absent(Region region) const {
+  const auto page = static_cast<std::size_t>(std::countr_one(regions_[region].resident));
+  return page <= last_page ? start_of(region) + page * huge_page_bytes : nullptr;
+}
+
+void HugePages::note_resident(Region region, const std::byte* page) {
+  Pages& pages = regions_[region];
+  const std::uint64_t added = pages.under(page, 1) & ~pages.resident;
+  counts_.free += bytes_of(added);
+  pages.resident |= added;
+}
+
 std::size_t HugePages::take_peak() {
   return std::exchange(peak_, counts_.used);
 }
@@ -81,7 +95,7 @@ bool HugePages::release_some(Region region, std::size_t kept_bytes, bool spares_
   constexpr std::size_t most_pages = 8;
   Pages& pages = regions_[region];
   const std::uint64_t spare = pages.resident & ~(spares_recent ? pages.recent : pages.used);
-  const std::size_t resident = counts_.used + counts_.free;
+  const std::size_t resident = counts_.resident();
   if (spare == 0 || resident < kept_bytes + huge_page_bytes) {
     return false;
   }

@@ -12,10 +12,13 @@ namespace tieline::node {
 
 inline constexpr std::size_t huge_page_bytes = 2 << 20;
 
-/// Of whole pages, in bytes.
+/// In bytes.
 struct PageCounts {
-  std::size_t used = 0;  ///< Some block in use touches them.
-  std::size_t free = 0;  ///< The others that the system has given.
+  std::size_t blocks = 0;  ///< In use.
+  std::size_t used = 0;    ///< The whole pages that those touch.
+  std::size_t free = 0;    ///< The others that the system has given.
+
+  [[nodiscard]] std::size_t resident() const { return used + free; }
 };
 
 class HugePages {
@@ -35,6 +38,11 @@ class HugePages {
   void vacate(Region region, const std::byte* first, std::size_t bytes);
   /// Whether they can be written without a fault.
   [[nodiscard]] bool are_resident(Region region, const std::byte* first, std::size_t bytes) const;
+
+  /// The region's first page that is the system's, or null.
+  [[nodiscard]] std::byte* first_absent(Region region) const;
+  /// The caller has faulted it in.
+  void note_resident(Region region, const std::byte* page);
 
   [[nodiscard]] PageCounts counts() const { return counts_; }
   /// The most that was used at once since the last call.

@@ -1,6 +1,7 @@
 #include "node/runtime/large_blocks.hpp"
 
 #include <pthread.h>
+#include <sys/mman.h>
 
 #include <array>
 #include <cstdint>
@@ -145,7 +146,7 @@ class FreeLists {
 /// What outlasts a snapshot is mostly small. Among the long vectors, each such block would keep a huge page mapped.
 constexpr std::size_t most_bytes_in_first_heap = 8 << 10;
 constinit std::array<FreeLists, 2> heaps;
-constinit std::size_t bytes_in_use = 0;
+constexpr std::uint8_t heap_of_long_vectors = 1;
 
 // A child of `fork` must not find the heap locked by a thread that it lacks.
 [[maybe_unused]] const int fork_handlers =
@@ -170,7 +171,7 @@ void* take_large_block(std::size_t bytes) noexcept {
   }
   const SizeClass size = large_class_of(bytes);
   const auto needed = static_cast<std::uint32_t>(header_bytes + size.bytes);
-  const std::uint8_t heap = bytes <= most_bytes_in_first_heap ? 0 : 1;
+  const std::uint8_t heap = bytes <= most_bytes_in_first_heap ? 0 : heap_of_long_vectors;
   const std::scoped_lock lock(mutex);
   Block* block = heaps[heap].take(size);
   block = block != nullptr ? block : map_region(heap);
@@ -184,7 +185,6 @@ void* take_large_block(std::size_t bytes) noexcept {
                                                   .heap = heap,
                                                   .is_last = std::exchange(block->is_last, false)});
   }
-  bytes_in_use += block->bytes;
   pages.occupy(block->region, block->at(0), block->bytes + sizeof(Block));
   return block->at(header_bytes);
 }
@@ -196,14 +196,8 @@ void free_large_block(void* block, std::size_t bytes) noexcept {
   }
   auto* const whole = reinterpret_cast<Block*>(static_cast<std::byte*>(block) - header_bytes);
   const std::scoped_lock lock(mutex);
-  bytes_in_use -= whole->bytes;
   pages.vacate(whole->region, whole->at(0), whole->bytes + sizeof(Block));
   heaps[whole->heap].add(whole);
-}
-
-std::size_t large_bytes_in_use() noexcept {
-  const std::scoped_lock lock(mutex);
-  return bytes_in_use;
 }
 
 PageCounts count_pages() noexcept {
@@ -214,6 +208,32 @@ PageCounts count_pages() noexcept {
 std::size_t take_peak_of_pages() noexcept {
   const std::scoped_lock lock(mutex);
   return pages.take_peak();
+}
+
+// That leaves the page's contents alone, so it may be taken meanwhile.
+bool add_free_page() noexcept {
+  std::unique_lock lock(mutex);
+  HugePages::Region region = 0;
+  while (region < pages.region_count() &&
+         (reinterpret_cast<Block*>(pages.start_of(region))->heap != heap_of_long_vectors ||
+          pages.first_absent(region) == nullptr)) {
+    ++region;
+  }
+  if (region == pages.region_count()) {
+    Block* const block = map_region(heap_of_long_vectors);
+    if (block != nullptr) {
+      heaps[heap_of_long_vectors].add(block);
+    }
+    return block != nullptr;
+  }
+  std::byte* const page = pages.first_absent(region);
+  lock.unlock();
+  if (madvise(page, huge_page_bytes, MADV_POPULATE_WRITE) != 0) {
+    return false;
+  }
+  lock.lock();
+  pages.note_resident(region, page);
+  return true;
 }
 
 void release_free_pages(std::size_t kept_bytes) noexcept {

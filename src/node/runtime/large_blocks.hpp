@@ -30,11 +30,12 @@ constexpr SizeClass large_class_of(std::size_t bytes) {
 void* take_large_block(std::size_t bytes) noexcept;
 /// On any thread, with the size that was asked for.
 void free_large_block(void* block, std::size_t bytes) noexcept;
-/// Without the very largest, which are the C library's.
-std::size_t large_bytes_in_use() noexcept;
+/// Without the very largest blocks, which are the C library's.
 PageCounts count_pages() noexcept;
 /// The most bytes of pages that were in use at once since the last call.
 std::size_t take_peak_of_pages() noexcept;
+/// Faults in one more free page, for the long vectors. False if the system gives none.
+bool add_free_page() noexcept;
 /// Gives free pages back to the system, until only `kept_bytes` of all pages are resident.
 void release_free_pages(std::size_t kept_bytes = 0) noexcept;
 /// The same, of those that have been free ever since the last call.
