@@ -68,6 +68,7 @@
 - [The borders choose between two reasons](base-case/borders-choose-between-two-reasons.md)
 - [The borders get a high root refused](base-case/borders-get-a-high-root-refused.md)
 - [One cut got a solvable feeder refused](base-case/borders-get-a-solvable-feeder-refused.md)
+- [The borders make a mild snapshot late](base-case/borders-make-a-mild-snapshot-late.md)
 - [Boundless unit fails the branch test](base-case/boundless-unit-fails-the-branch-test.md)
 - [A series capacitor across the border got a snapshot refused](base-case/capacitor-across-the-border-refused-again.md)
 - [`case145` with less than its load was refused](base-case/case145-at-light-load-refused.md)
@@ -649,6 +650,7 @@
 - [A turn on another piece of the curve](hard-outages/a-turn-on-another-piece-of-the-curve.md)
 - [A margin was that of a turn on the way back](hard-outages/a-turn-on-the-way-back.md)
 - [The borders left a public outage undetermined](hard-outages/borders-leave-a-public-outage-undetermined.md)
+- [The borders turn every shortfall undetermined](hard-outages/borders-turn-shortfalls-undetermined.md)
 - [A collapse at the very end hides a state](hard-outages/collapse-at-the-very-end-hides-a-state.md)
 - [A collapse is called a shortfall](hard-outages/collapse-is-called-a-shortfall.md)
 - [A collapse that no center names](hard-outages/collapse-that-no-center-names.md)

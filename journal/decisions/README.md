@@ -19,6 +19,7 @@
 - [Five signs for the upper branch](base-case/five-signs-for-the-upper-branch.md): How is a root shown to be upper, whatever the borders, and what does it lose?
 - [Near equals are decided by a public order](base-case/near-equals-by-a-public-order.md): How are equal units and loads told apart without telling them?
 - [One base state in every cut](base-case/one-base-state-in-every-cut.md): Which of several legal base states is published, and how do the borders stay out of it?
+- [Opposed plants of the island](base-case/opposed-plants-of-the-island.md): How can a driver know whether the island has opposed plants, if each area sees only its own part?
 - [Pivoting from drawn limit states](base-case/pivoting-from-drawn-limit-states.md): Why did random switches refuse 97 base cases in a million, and what replaced them?
 - [Plants that switch, across borders](base-case/plants-that-switch.md): How is dQ/dV of all areas' plants tested, if no area may list them?
 - [Refusing a base case sooner](base-case/refusing-sooner.md): Which searches does a base case without a solution still need, and what decides that, if not its size?
@@ -265,6 +266,7 @@
 - [Running the Python tests side by side, and keeping open bugs in them](testing/tests-side-by-side.md)
 - [Tests that were changed](testing/tests-that-were-changed.md): Was the old test wrong, and is the new one as strict?
 - [The audit at real size](testing/the-audit-at-real-size.md): How can the oracle judge the code that only large networks run, and what does it find there?
+- [The audit in cuts](testing/the-audit-in-cuts.md): Do strained public cases and imported files get one verdict wherever the borders run?
 - [The closing audit of 0.8.0](testing/the-closing-audit-of-0.8.0.md): Does the oracle fault any verdict of the mended solver, on networks that it was not tuned to?
 - [The closing audit of 0.7.0](testing/the-closing-audit.md): Does the oracle fault any verdict on networks that no version of the solver was tuned to?
 - [The last record of 0.8.0](testing/the-last-record-of-0.8.0.md): After the last fix, does what clients send and get back under faults keep the promises?

@@ -31,3 +31,23 @@ Six refusals of `case118` in three areas take 71 to 151.
 **Tests.** `ABaseCaseWithNoSolution.TakesLittleLongerThanItsLongestSearch` counts exchanges. In `tests/round/test_distant_searches.py` the reactive load passes, and so does three times the active load at 400 ms.
 
 **Later searches.** Loading in lockstep first ran after all others, and took the reactive case from 64 exchanges to 98, which its test caught. It now runs beside them, and not after a plain collapse.
+
+## With opposed plants
+
+One bare capacitor between two plants of `case6470rte`, with a tenth of its reactive reserve, made its ordinary base case take 856 exchanges in eight centers, and 28 CPU-s in one.
+A trace showed why. Switching stopped after five rounds, and needed seven. Relaxation ended at a root that was not sound, the 64 draws took 242 exchanges and the trials 92, and after the direct solve all of it ran again.
+
+| Change | Gain by itself |
+|---|---|
+| Switching goes on for seven more rounds, beside the relaxation, and its root comes first | 856 exchanges and 453 MB become 28 and 1.3, and 28 CPU-s in one center 0.2 |
+| A draw gives up if 12 steps have not taken it past a tenth of the way. If three quarters of them do, no more follow, and no trials | From the trace: about 300 exchanges fewer in each sequence that fails |
+| The sequence runs once, unless it met no power flow from its start | From the trace: 423 fewer, where it fails and another search succeeds |
+
+Steps are counted, and not bytes, since a bound on work would let the borders choose among legal states. Of 1,840 draws that arrived after their twelfth step, in 2,800 random networks and the kept cases, none had been that slow.
+In the French case 63 of 64 were.
+
+**Cost.** With the question about the reactances, the mean of 1,000 random base cases rose from 29.1 exchanges to 32.0, and from 0.47 MB to 0.68. Where switching settles in its sixth to twelfth round, that state is now published, and the relaxation's may have been another.
+
+**What remains.** The sequence still comes before the other searches, so it adds 50 to 110 exchanges to a refusal of that case.
+
+**Tests.** `tests/solver/test_opposed_plants_among_many.py`.

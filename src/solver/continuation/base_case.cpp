@@ -200,7 +200,7 @@ class BaseCase {
       }
       take_over(*warm_);
     }
-    if (is_answer(best_) && !is_surely_canonical(best_.point, is_tangled_)) {
+    if (is_answer(best_) && !has_run_sequence_ && !is_surely_canonical(best_.point, is_tangled_)) {
       start = best_.point;
       // The last search may have left the coordinator with another range of slack.
       if (searches || needs_history) {
@@ -212,9 +212,10 @@ class BaseCase {
   }
 
   Task<bool> take_canonical_state(CheckedPoint start) {
-    Candidate root = co_await canonical_state(coordinator_, std::move(start), base_tolerance);
-    if (is_answer(root)) {
-      best_ = std::move(root);
+    Canonical end = co_await canonical_state(coordinator_, std::move(start), base_tolerance);
+    has_run_sequence_ = !end.was_start_too_far;
+    if (is_answer(end.root)) {
+      best_ = std::move(end.root);
     }
     co_return true;
   }
@@ -678,6 +679,7 @@ class BaseCase {
   bool is_tangled_ = false;  ///< The island has opposed plants, so the limits may hide states from every curve.
   bool has_failed_ = false;  ///< In a way that a distant start alone does not explain.
   bool has_sought_twin_ = false;
+  bool has_run_sequence_ = false;  ///< The canonical one.
   bool has_met_implausible_root_ = false;
   bool was_warm_search_cut_short_ = false;
   bool has_come_near_ = false;      ///< On the curve from the given voltages. Then the one from no load proves nothing.

@@ -13,8 +13,10 @@ namespace {
 
 using Answer = peer::PathAnswer;
 
-/// Among opposed plants, switching that takes more is going round in a circle.
-constexpr int most_rounds = 5;
+/// Among a few opposed plants, switching that takes more is going round in a circle.
+constexpr int usual_rounds = 5;
+/// Hundreds of plants with little range need more.
+constexpr int further_rounds = 7;
 /// Plants that are joined by a small resistance seem at rest while one still creeps toward a limit. Within so many more
 /// steps their gains have doubled to the highest, and it is there.
 constexpr int creeping_steps = 20;
@@ -45,12 +47,28 @@ peer::NewtonStep resetting(bool droops) {
   return step;
 }
 
+peer::NewtonStep switching() {
+  peer::NewtonStep step;
+  step.set_switching_share(1);
+  return step;
+}
+
+/// Where some rounds of switching have ended.
+struct Switched {
+  Candidate root;
+  CheckedPoint unsettled;  ///< The last power flow, if plants still break a rule there.
+};
+
 class Sequence {
  public:
   Sequence(Coordinator& coordinator, Tolerance tolerance) : coordinator_(coordinator), tolerance_(tolerance) {}
 
-  Task<Candidate> by_switching(CheckedPoint start) {
+  Task<Switched> by_switching(CheckedPoint start) {
     co_return co_await switch_from(co_await take(start, resetting(false)));
+  }
+
+  Task<Candidate> by_switching_on(CheckedPoint unsettled) {
+    co_return (co_await switch_from(co_await take(unsettled, switching()), further_rounds)).root;
   }
 
   Task<Candidate> by_relaxing(CheckedPoint start) {
@@ -63,7 +81,7 @@ class Sequence {
     Candidate root;
     for (const int least_steps : {1, creeping_steps}) {
       here = co_await come_to_rest(std::move(here), least_steps);
-      root = co_await switch_from(co_await take(here, {}));
+      root = (co_await switch_from(co_await take(here, {}))).root;
       if (root.is_root()) {
         break;
       }
@@ -87,8 +105,8 @@ class Sequence {
     co_return co_await take(here, {});
   }
 
-  Task<Candidate> by_pivoting(CheckedPoint solved, int draw) {
-    co_return co_await switch_from(co_await pivot_from_drawn_states(coordinator_, solved, draw));
+  Task<Candidate> by_pivoting(CheckedPoint solved, int draw, int& crawling) {
+    co_return (co_await switch_from(co_await pivot_from_drawn_states(coordinator_, solved, draw, &crawling))).root;
   }
 
  private:
@@ -153,11 +171,9 @@ class Sequence {
     co_return CheckedPoint{};
   }
 
-  Task<Candidate> switch_from(CheckedPoint here) {
+  Task<Switched> switch_from(CheckedPoint here, int most_rounds = usual_rounds) {
     peer::NewtonStep last;
     last.set_length(1);
-    peer::NewtonStep switches;
-    switches.set_switching_share(1);
     for (int round = 1; here; ++round) {
       here = co_await approach(std::move(here), false);
       if (here && !is_in_balance(here)) {
@@ -165,19 +181,20 @@ class Sequence {
       }
       for (int steps = 0; here && !here.any(&Answer::wants_switching); ++steps) {
         if (tolerance_.is_met_at(here)) {
-          co_return co_await with_standing(coordinator_, candidate_at_root(std::move(here)));
+          Candidate root = co_await with_standing(coordinator_, candidate_at_root(std::move(here)));
+          co_return Switched{.root = std::move(root)};
         }
         if (steps == continuation::most_corrections) {
-          co_return Candidate{};
+          co_return Switched{};
         }
         here = co_await take(here, last);
       }
       if (round >= most_rounds) {
         break;
       }
-      here = co_await take(here, switches);
+      here = co_await take(here, switching());
     }
-    co_return Candidate{};
+    co_return Switched{.unsettled = std::move(here)};
   }
 
   Coordinator& coordinator_;
@@ -189,22 +206,48 @@ bool is_answer(const Candidate& root) {
   return root.is_sound() && root.reason == peer::REASON_NONE;
 }
 
-Task<Candidate> pivot(Coordinator& coordinator, CheckedPoint solved, Tolerance tolerance, int draw) {
+/// The two share their exchanges, and the root of switching comes first.
+Task<Candidate> switch_on_or_relax(Coordinator& coordinator, CheckedPoint start, CheckedPoint unsettled,
+                                   Tolerance tolerance) {
+  Candidate switched;
+  const Job<Candidate> switch_on = [&](Coordinator& each) -> Task<Candidate> {
+    Sequence sequence(each, tolerance);
+    switched = co_await sequence.by_switching_on(unsettled);
+    co_return switched;
+  };
+  const Job<Candidate> relax = [&](Coordinator& each) -> Task<Candidate> {
+    Sequence sequence(each, tolerance);
+    co_return co_await sequence.by_relaxing(start);
+  };
+  const std::function<bool(const Candidate&)> has_settled = [&](const Candidate&) { return is_answer(switched); };
+  std::vector jobs{switch_on, relax};
+  const std::vector<Candidate> roots = co_await in_parallel(coordinator, std::move(jobs), has_settled);
+  co_return is_answer(switched) ? switched : roots.back();
+}
+
+Task<Candidate> pivot(Coordinator& coordinator, CheckedPoint solved, Tolerance tolerance, int draw, int& crawling) {
   Sequence sequence(coordinator, tolerance);
-  co_return co_await sequence.by_pivoting(std::move(solved), draw);
+  co_return co_await sequence.by_pivoting(std::move(solved), draw, crawling);
 }
 
 /// Each draw runs to its end, since the borders decide how many exchanges it takes. The root that sags least counts,
-/// and of equals that of the first draw.
-Task<Candidate> drawn_state(Coordinator& coordinator, CheckedPoint solved, Tolerance tolerance) {
+/// and of equals that of the first draw. Nothing if most draws crawl, which shows too many plants for such a search.
+Task<std::optional<Candidate>> drawn_state(Coordinator& coordinator, CheckedPoint solved, Tolerance tolerance) {
   std::vector<Candidate> roots;
-  for (int draw = 1; solved && roots.empty() && draw <= most_draws;) {
+  for (int draw = 1; roots.empty() && draw <= most_draws;) {
     coordinator.set_budget(coordinator.exchanges() + pivoting_exchanges);
+    int crawling = 0;
     std::vector<Job<Candidate>> jobs;
     for (; std::ssize(jobs) < draws_at_once; ++draw) {
-      jobs.emplace_back([&, draw](Coordinator& each) { return pivot(each, solved, tolerance, draw); });
+      jobs.emplace_back([&, draw](Coordinator& each) { return pivot(each, solved, tolerance, draw, crawling); });
     }
-    roots = co_await in_parallel(coordinator, std::move(jobs));
+    const std::function<bool(const Candidate&)> is_in_vain = [&](const Candidate&) {
+      return 4 * crawling > 3 * draws_at_once;
+    };
+    roots = co_await in_parallel(coordinator, std::move(jobs), is_in_vain);
+    if (is_in_vain({})) {
+      co_return std::nullopt;
+    }
     std::erase_if(roots, std::not_fn(is_answer));
   }
   co_return roots.empty() ? Candidate{}
@@ -233,27 +276,30 @@ bool is_surely_canonical(const CheckedPoint& root, bool are_opposed) {
   return !root.any(&Answer::has_switched) || is_only_state(root, are_opposed);
 }
 
-Task<Candidate> canonical_state(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {
+Task<Canonical> canonical_state(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {
   coordinator.set_budget(coordinator.exchanges() + most_exchanges);
   Sequence sequence(coordinator, tolerance);
-  Candidate root = co_await sequence.by_switching(start);
-  if (is_answer(root)) {
-    co_return root;
+  const Switched switched = co_await sequence.by_switching(start);
+  if (is_answer(switched.root)) {
+    co_return Canonical{switched.root};
   }
-  root = co_await sequence.by_relaxing(start);
+  Candidate root = co_await switch_on_or_relax(coordinator, start, switched.unsettled, tolerance);
   if (root.is_root() && !root.point.any(&Answer::holds_voltage)) {
     root = co_await regain_voltage_control(coordinator, root.point, tolerance);
   }
   if (root.is_sound()) {
-    co_return root;
+    co_return Canonical{root};
   }
   coordinator.set_budget(coordinator.exchanges() + most_exchanges);
   const CheckedPoint solved = co_await sequence.first_power_flow(start);
-  root = co_await drawn_state(coordinator, solved, tolerance);
-  if (!root.is_sound()) {
-    root = co_await regain_voltage_control(coordinator, solved, tolerance);
+  if (!solved) {
+    co_return Canonical{.was_start_too_far = true};
   }
-  co_return root;
+  std::optional<Candidate> drawn = co_await drawn_state(coordinator, solved, tolerance);
+  if (drawn && !drawn->is_sound()) {
+    drawn = co_await regain_voltage_control(coordinator, solved, tolerance);
+  }
+  co_return Canonical{drawn.value_or(Candidate{})};
 }
 
 }  // namespace tieline::solver

@@ -6,10 +6,11 @@
 // sequence of power flows, from any start that Newton's method leads to the first of them:
 //
 // 1. The plants take the limit states that the model gives. All that then break a rule switch, as in a central solver.
-// 2. If a few such rounds reach no legal state, they relax from the outputs that the model gives: see
-// controls/droop.hpp.
+// 2. If a dozen such rounds reach no legal state, they relax from the outputs that the model gives: see
+//    controls/droop.hpp.
 // 3. If that ends with no voltage held, between two ordinary states, the trials of plants give the higher.
 // 4. With no sound root yet, they pivot from drawn limit states, and last come the trials from the first power flow.
+//    Both end early among so many plants that the draws get nowhere.
 
 #include "solver/continuation/continuation.hpp"
 
@@ -25,7 +26,12 @@ bool is_only_state(const CheckedPoint& root, bool are_opposed);
 /// plants are opposed, and where so few hold a voltage that the level can pass from them to others.
 bool is_surely_canonical(const CheckedPoint& root, bool are_opposed);
 
-/// The root at which that sequence ends, not concluded. It has a budget of its own.
-Task<Candidate> canonical_state(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance);
+struct Canonical {
+  Candidate root;                  ///< Not concluded.
+  bool was_start_too_far = false;  ///< It has met no power flow. Otherwise no other start would change the result.
+};
+
+/// Where that sequence ends. It has a budget of its own.
+Task<Canonical> canonical_state(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance);
 
 }  // namespace tieline::solver

@@ -9,7 +9,9 @@
 namespace tieline::solver {
 
 /// From the voltages of `from`, with the plants in the limit states of that draw. Gives a point near the curve at a
-/// share of 1, or none.
-Task<CheckedPoint> pivot_from_drawn_states(Coordinator& coordinator, const CheckedPoint& from, std::uint64_t draw);
+/// share of 1, or none. With `crawling`, one that meets so many limits that it will not arrive counts itself there, and
+/// gives up. It counts steps, which no border changes.
+Task<CheckedPoint> pivot_from_drawn_states(Coordinator& coordinator, const CheckedPoint& from, std::uint64_t draw,
+                                           int* crawling = nullptr);
 
 }  // namespace tieline::solver
