@@ -19,12 +19,29 @@ LEAST_RESERVE = 1.1
 """PMAX over PG, for the units that have a reserve. Without them a strained day ends in a shortfall, not a collapse."""
 
 
+def _ranges_in_use(problem: Problem, voltage: Complexes) -> tuple[Floats, Floats, Floats]:
+    """Each unit's QMIN and QMAX, and by bus how far its plant stands between those."""
+    low, high = (np.clip(bound, -1000, 1000) for bound in problem.q_range_mvar)
+    least, most = (problem.by_bus(problem.holding * bound) for bound in (low, high))
+    return low, high, np.clip((generation_mva(problem, voltage).imag - least) / np.maximum(most - least, 1e-9), 0, 1)
+
+
+def narrowed(case: Case, voltage: Complexes, random: Generator) -> Case:
+    """Every plant keeps only a part of its reactive reserve, on both sides of its output."""
+    problem = Problem(case, Rules())
+    low, high, used = _ranges_in_use(problem, voltage)
+    made = low + used[problem.unit_bus] * (high - low)
+    kept = random.uniform(0.05, 0.4) * random.uniform(0.5, 1.5, len(made))
+    limits = {"qmin": made + kept * (low - made), "qmax": made + kept * (high - made)}
+    return replace(
+        case, gen=case.gen | {name: np.where(problem.holding, limits[name], case.gen[name]) for name in limits}
+    )
+
+
 def tightened(case: Case, voltage: Complexes, random: Generator) -> Case:
     """A share of the plants keep only a little of the reactive range that they do not use."""
     problem = Problem(case, Rules())
-    low, high = (np.clip(bound, -1000, 1000) for bound in problem.q_range_mvar)
-    least, most = (problem.by_bus(problem.holding * bound) for bound in (low, high))
-    used = np.clip((generation_mva(problem, voltage).imag - least) / np.maximum(most - least, 1e-9), 0, 1)
+    low, high, used = _ranges_in_use(problem, voltage)
     tight = (random.random(len(used)) < random.uniform(0.2, 0.7)) & (used > 0) & (used < 1)
     kept = used + (1 - used) * random.uniform(0.02, 0.3, len(used))
     at = problem.unit_bus

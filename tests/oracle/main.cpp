@@ -25,6 +25,7 @@ struct Options {
   std::uint64_t snapshot = 1;
   std::optional<std::vector<std::string>> only;
   bool base_only = false;
+  bool newton_only = false;
   int threads = 1;
 };
 
@@ -83,6 +84,20 @@ std::optional<CentralState> root_nearby(const grid::Grid& after, Physics physics
   return is_found ? std::optional(std::move(state)) : std::nullopt;
 }
 
+/// With no curve, which in a large network takes far longer. Each island must have an ordinary root with headroom.
+std::optional<CentralState> root_by_newton(const grid::Grid& after, Physics physics, const CentralState& base) {
+  const WholeNetwork network(after, physics, surviving_islands(after, base.islands));
+  std::optional<CentralState> state;
+  for (const Slack& slack : network.slacks) {
+    const std::vector<Root> roots = find_roots(Island(after, physics, network, slack), &base);
+    if (roots.empty() || !roots.back().is_ordinary() || !roots.back().has_headroom) {
+      return std::nullopt;
+    }
+    state ? state->take_island(roots.back().state, slack.island) : void(state = roots.back().state);
+  }
+  return state;
+}
+
 void write_outage(const std::string& id, const grid::Grid& after, Physics physics, const CentralState& base,
                   std::span<const Phasor> outputs) {
   const WholeNetwork network(after, physics, surviving_islands(after, base.islands));
@@ -138,7 +153,11 @@ void write_states(const Options& options) {
   const std::vector<Phasor> outputs = outputs_in(*base, WholeNetwork(whole, options.physics, base->islands));
   in_parallel(study.outages.size(), options.threads, [&](std::size_t index) {
     const grid::Outage& outage = study.outages[index];
-    write_outage(outage.id, without(whole, outage), options.physics, *base, outputs);
+    if (options.newton_only) {
+      write(outage.id, root_by_newton(without(whole, outage), options.physics, *base));
+    } else {
+      write_outage(outage.id, without(whole, outage), options.physics, *base, outputs);
+    }
   });
 }
 
@@ -153,6 +172,7 @@ int main(int argc, char** argv) try {
   app.add_option("--snapshot", options.snapshot);
   app.add_option("--only", options.only, "Some outages, by their IDs");
   app.add_flag("--base-only", options.base_only);
+  app.add_flag("--newton-only", options.newton_only, "Follow no curve, so SHARE and LACKS_HEADROOM say nothing");
   app.add_option("--slack", slack)->check(CLI::IsMember({"shared", "reference"}));
   app.add_flag("!--no-q-limits", options.physics.q_limits);
   app.add_option("--threads", options.threads);
