@@ -649,6 +649,7 @@
 - [A spared area's plant touched its limit](hard-outages/a-spared-plant-touches-its-limit.md)
 - [A turn on another piece of the curve](hard-outages/a-turn-on-another-piece-of-the-curve.md)
 - [A margin was that of a turn on the way back](hard-outages/a-turn-on-the-way-back.md)
+- [The borders choose between a collapse and a solution](hard-outages/borders-choose-between-collapse-and-a-solution.md)
 - [The borders left a public outage undetermined](hard-outages/borders-leave-a-public-outage-undetermined.md)
 - [The borders turn every shortfall undetermined](hard-outages/borders-turn-shortfalls-undetermined.md)
 - [A collapse at the very end hides a state](hard-outages/collapse-at-the-very-end-hides-a-state.md)
@@ -668,6 +669,7 @@
 - [The fast path takes another legal state](hard-outages/fast-path-takes-another-legal-state.md)
 - [More faults among random feeders](hard-outages/faults-left-among-random-feeders.md)
 - [A feeder lay just past the tolerance](hard-outages/feeder-lies-just-past-the-tolerance.md)
+- [A large island misses a state beyond a nose](hard-outages/large-island-misses-a-state-beyond-a-nose.md)
 - [The loss of the last regulating unit, in long steps](hard-outages/last-regulating-unit-lost-in-large-areas.md)
 - [Losing the last regulating unit still left outages unsolved](hard-outages/last-regulating-unit-lost-still-unsolved.md)
 - [The loss of the last unit that holds a voltage](hard-outages/last-regulating-unit-lost.md)

@@ -97,6 +97,7 @@
 - [What must be tried before `no_solution`](hard-outages/before-giving-up.md): What must be tried before `no_solution`, and which areas need take part? *Superseded.*
 - [Cheaper hard outages](hard-outages/cheaper-hard-outages.md): How far is a hard outage from its roofline, and what halved its cost and its exchanges?
 - [Closing a loose outage](hard-outages/closing-a-loose-outage.md): What keeps a weak outage from getting closer, and what shows a root past a fold?
+- [Descending beyond the turn](hard-outages/descending-beyond-the-turn.md): Which one search must fail before an outage is a `collapse`, so that the borders do not choose the verdict?
 - [Flat noses and stalls in long steps](hard-outages/flat-noses-in-long-steps.md): How does a large network tell a switchback from a collapse, and why did its continuation stall? *Partly superseded.*
 - [One closing check for outages](hard-outages/one-closing-check.md): What shows that a state is connected, or where a curve first turns, and what does that cost?
 - [One continuation in place of the ladder](hard-outages/one-continuation-for-the-ladder.md): How is a collapse shown in two exchanges, and not in hundreds? It replaces the ladder, descents, relaxation and lottery below. *Partly superseded.*

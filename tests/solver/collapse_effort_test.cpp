@@ -57,8 +57,9 @@ TEST(ALargeNetworkNearItsNose, SeeksNoRootBeyondItsOrdinaryCollapses) {
   }
   const std::vector<int> exchanges = exchanges_of_collapses(*Federation(grid, outages, {.threads = 2}).solve());
   ASSERT_EQ(exchanges.size(), outages.size());
-  EXPECT_LE(std::ranges::max(exchanges), 12) << "31 if all areas go from limit to limit where the owner is lost";
-  EXPECT_LE(std::reduce(exchanges.begin(), exchanges.end()), 9 * std::ssize(outages) / 2);
+  EXPECT_LE(std::ranges::max(exchanges), 15) << "31 if all areas go from limit to limit where the owner is lost";
+  EXPECT_LE(std::reduce(exchanges.begin(), exchanges.end()), 19 * std::ssize(outages) / 4)
+      << "279 if all areas descend together wherever they feel the way";
 }
 
 /// Every nose of it is followed in lockstep, and searched beyond.

@@ -76,16 +76,14 @@ def verdicts_of(program, folder, case, outages, *cut):
         return {name: each["reason"] or each["status"] for name, each in publish(federation, 1).outages.items()}
 
 
-@open_bug("borders-choose-between-collapse-and-a-solution")
 def test_three_centers_solve_the_busbar_faults_that_one_solves(program, tmp_path):
     case = texas_with_narrow_ranges()
     outages = busbars(case, 7188, 7273, 7366)
     whole, apart = (verdicts_of(program, tmp_path / str(count), case, outages, "--areas", count) for count in (1, 3))
-    assert "solved" in whole.values(), whole
+    assert set(whole.values()) == {"solved"}, whole
     promised(apart == whole, (whole, apart))
 
 
-@open_bug("large-island-misses-a-state-beyond-a-nose")
 def test_a_busbar_fault_is_no_collapse_if_a_snapshot_without_that_busbar_is_published(program, tmp_path):
     case = texas_with_narrow_ranges()
     for name, outage in busbars(case, 7126, 7127).items():

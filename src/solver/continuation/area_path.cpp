@@ -194,6 +194,30 @@ std::vector<Pair> step_for_rounding(const Linearisation& from, const peer::Move&
   return ReducedArea(area, area.state().slack, {}).expand(rest, false);
 }
 
+/// The plants that break a rule at its end switch there, however far they have passed their limits.
+void step_past_limits(Interior& area, const Linearisation& from, const peer::Move& move, Answer& answer) {
+  const peer::CurveStep& step = move.curve();
+  if (step.length() * from.top_speed() > 2 * step.reach()) {
+    answer.set_failed(true);
+    answer.set_allowed_part(rounded_up(step.reach() / from.top_speed(), allowed_part_bits));
+    return;
+  }
+  area.take(from.node_step(step.length(), 1), 1);
+  if (from.length_of(step.length()) < continuation::same_place) {
+    area.take(step_for_rounding(from, move), 1);
+  }
+  area.place(boundary_of(move));
+  area.evaluate();
+  answer.set_failed(!area.is_sane());
+  if (!answer.failed()) {
+    std::vector<Mode> modes = area.state().modes;
+    for (const Breach& breach : area.breaches()) {
+      modes[breach.bus] = breach.wanted;
+    }
+    take_modes(area, step, std::move(modes));
+  }
+}
+
 void step_along_curve(Interior& area, const peer::Move& move, Answer& answer) {
   const peer::CurveStep& step = move.curve();
   if (!area.tangent().factors && keeps_rows(area, step)) {
@@ -210,6 +234,10 @@ void step_along_curve(Interior& area, const peer::Move& move, Answer& answer) {
   if (step.has_switching_rank()) {
     answer.set_trend(step.length() != 0 || !is_outage(area) ? 0 : trend_of(*point));
     switch_by_rank(area, step, breaches_after({point, step.length()}), answer);
+    return;
+  }
+  if (std::isinf(step.slight_pu())) {
+    step_past_limits(area, *point, move, answer);
     return;
   }
   const double longest = longest_lockstep_step(std::ranges::max(area.state().vm));

@@ -432,7 +432,7 @@ Task<CheckedPoint> Coordinator::step_along_curve(const CurvePoint& from, const C
   peer::CurveStep& curve = *move.mutable_curve();
   curve.set_length(std::min(step.length, rest));
   curve.set_marks(step.marks);
-  if (parties_->is_large() && !takes_care_ && !wants_exact_jacobians_) {
+  if (std::isinf(step.slight_pu) || (parties_->is_large() && !takes_care_ && !wants_exact_jacobians_)) {
     curve.set_slight_pu(static_cast<float>(std::exp2(std::floor(std::log2(step.slight_pu)))));
   }
   curve.set_reach(static_cast<float>(step.reach));

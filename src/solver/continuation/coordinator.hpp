@@ -104,6 +104,8 @@ class Coordinator {
   /// The deadline has denied a question that its budget allowed, or the outage has passed the bound on its work. The
   /// sum decides that, since threads may see it pass at different times.
   [[nodiscard]] bool was_cut_short() const { return traffic_->was_cut_short || is_overworked(); }
+  /// What it has worked so far no longer counts.
+  void renew_work() { traffic_->work.cpu_us = traffic_->work.bytes = 0; }
   /// The deadline has denied a question to some coordinator of this solve.
   [[nodiscard]] bool was_hurried() const { return *was_hurried_; }
 

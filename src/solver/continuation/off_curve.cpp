@@ -6,6 +6,7 @@
 
 #include "solver/continuation/alone.hpp"
 #include "solver/continuation/closing_check.hpp"
+#include "solver/continuation/descent.hpp"
 #include "solver/continuation/focus.hpp"
 #include "solver/continuation/method.hpp"
 #include "solver/continuation/outage_curve.hpp"
@@ -92,8 +93,22 @@ class SearchOffCurve {
     coordinator.conclude_only_on_demand();
     // A root that the curve leads to past a narrow turn comes before any other.
     const std::function<bool(const Candidate&)> is_nearest = [this](const Candidate&) { return nearest_.has_value(); };
-    const std::vector<Candidate> found =
-        co_await in_parallel(coordinator, searches(*coordinator.parties()), is_nearest);
+    const Parties& parties = *coordinator.parties();
+    is_wide_ = parties.is_small() || (is_in_doubt() && parties.has_few_plants());
+    std::vector<Job<Candidate>> jobs = first_searches(parties);
+    // In a large island the others are dear, and the descent seldom leaves them anything to find.
+    const bool waits = !is_wide_ && !is_astray();
+    std::vector<Candidate> found;
+    if (waits) {
+      found = co_await in_parallel(coordinator, std::exchange(jobs, {}));
+    }
+    std::ranges::copy(further_searches(parties), std::inserter(jobs, jobs.begin()));
+    std::ranges::copy(co_await in_parallel(coordinator, std::move(jobs), is_nearest),
+                      std::inserter(found, found.begin()));
+    // The others only propose, so the bound on work may end them and leave the verdict. Threads would race to it.
+    if (!parties.is_large() && (descent_.has_collapsed || std::ranges::any_of(found, is_solution))) {
+      coordinator.renew_work();
+    }
     Candidate best;
     for (const Candidate& each : found) {
       best = each.is_sound() && (!best.point || rank(each) > rank(best)) ? each : best;
@@ -111,36 +126,7 @@ class SearchOffCurve {
   }
 
  private:
-  /// What the curve shows decides which searches are due. Size decides only two things: a small island also makes those
-  /// that are not due, and one with many plants cannot make the wide ones, which go from limit to limit.
-  std::vector<Job<Candidate>> searches(const Parties& parties) {
-    const bool has_ended = !is_at_root();
-    const bool is_below = !has_ended && !starts_upper_;
-    if (is_below && parties.is_large()) {
-      // No verdict rests on these searches, since it has none without a root.
-      return {[this](Coordinator& each) { return solve_alone_first(each, solve_from_flat); }};
-    }
-    const bool is_astray = !starts_upper_ || !(is_short_ || is_collapse_) ||
-                           !end_.furthest().any(&Answer::holds_voltage) || end_.last.any(&Answer::implausible) ||
-                           (is_alone(end_.last) && last_state_.any(&Answer::implausible));
-    const bool is_in_doubt =
-        is_astray || is_tangled_ || is_flat() || may_be_narrow() || has_overwhelmed_group(*start_.point);
-    const bool runs_upward = is_collapse_ && is_rising(*end_.last.point);
-    is_wide_ = parties.is_small() || (is_in_doubt && parties.has_few_plants());
-    const std::array<std::pair<bool, Job<Candidate>>, 7> all{{
-        {has_ended && (is_in_doubt || is_wide_), [this](Coordinator& each) { return pass_switchbacks(each); }},
-        {is_wide_, [this](Coordinator& each) { return try_limit_states(each); }},
-        {(is_wide_ || may_be_narrow()) && end_.beyond, [this](Coordinator& each) { return go_round(each); }},
-        {is_astray || runs_upward || (has_ended && (is_in_doubt || is_wide_)),
-         [this](Coordinator& each) { return solve_from_start(each, relax); }},
-        {(is_astray || is_tangled_) && !is_wide_,
-         [this](Coordinator& each) { return solve_from_start(each, solve_by_textbook); }},
-        {!is_short_ || !parties.is_large(),
-         [this, is_plain = !is_in_doubt && !is_wide_](Coordinator& each) {
-           return is_plain ? solve_beyond_plain_nose(each) : solve_alone_first(each, solve_from_flat);
-         }},
-        {is_below, [this](Coordinator& each) { return solve_from_above(each, end_.last, start_, outage_tolerance); }},
-    }};
+  static std::vector<Job<Candidate>> due_among(std::initializer_list<std::pair<bool, Job<Candidate>>> all) {
     std::vector<Job<Candidate>> jobs;
     for (const auto& [is_due, job] : all) {
       if (is_due) {
@@ -148,6 +134,59 @@ class SearchOffCurve {
       }
     }
     return jobs;
+  }
+
+  /// A flat start and the descent come before every collapse, in an island of any size and in any cut.
+  std::vector<Job<Candidate>> first_searches(const Parties& parties) {
+    const bool is_plain = !is_wide_ && !is_astray();
+    return due_among({
+        {!is_short_ || !parties.is_large(),
+         [this, is_plain](Coordinator& each) {
+           return is_plain ? solve_beyond_plain_nose(each) : solve_alone_first(each, solve_from_flat);
+         }},
+        {!is_short_ && !is_at_root(), [this](Coordinator& each) { return go_down(each); }},
+    });
+  }
+
+  /// What the curve shows decides which are due, and so does the descent if that has run. A small island also makes
+  /// those that are not due, and one with many plants cannot make the wide ones, which go from limit to limit.
+  std::vector<Job<Candidate>> further_searches(const Parties& parties) {
+    const bool has_ended = !is_at_root();
+    const bool is_below = !has_ended && !starts_upper_;
+    const Job<Candidate> switchbacks = [this](Coordinator& each) { return pass_switchbacks(each); };
+    if (is_solution(descent_.root)) {
+      // If the turn is only two plants that hand over, links may lead past it.
+      return due_among({{is_in_doubt() && !descent_.has_receded, switchbacks}});
+    }
+    const bool may_switch_back = is_tangled_ && !is_steeper(end_, steepest_switchback_tangent);
+    if ((is_below && parties.is_large()) || (descent_.has_collapsed && !may_switch_back)) {
+      return {};
+    }
+    const bool may_go_on = has_ended && (is_in_doubt() || is_wide_);
+    const bool runs_upward = is_collapse_ && is_rising(*end_.last.point);
+    return due_among({
+        {may_go_on, switchbacks},
+        {is_wide_, [this](Coordinator& each) { return try_limit_states(each); }},
+        {(is_wide_ || may_be_narrow()) && end_.beyond, [this](Coordinator& each) { return go_round(each); }},
+        {is_astray() || runs_upward || may_go_on, [this](Coordinator& each) { return solve_from_start(each, relax); }},
+        {(is_astray() || is_tangled_) && !is_wide_,
+         [this](Coordinator& each) { return solve_from_start(each, solve_by_textbook); }},
+        {is_below, [this](Coordinator& each) { return solve_from_above(each, end_.last, start_, outage_tolerance); }},
+    });
+  }
+
+  [[nodiscard]] bool is_astray() const {
+    return !starts_upper_ || !(is_short_ || is_collapse_) || !end_.furthest().any(&Answer::holds_voltage) ||
+           end_.last.any(&Answer::implausible) || (is_alone(end_.last) && last_state_.any(&Answer::implausible));
+  }
+
+  [[nodiscard]] bool is_in_doubt() const {
+    return is_astray() || is_tangled_ || is_flat() || may_be_narrow() || has_overwhelmed_group(*start_.point);
+  }
+
+  Task<Candidate> go_down(Coordinator& coordinator) {
+    descent_ = co_await descend(coordinator, start_, last_state_, end_);
+    co_return descent_.root;
   }
 
   void doubt_if(bool is_unsettled) {
@@ -389,6 +428,7 @@ class SearchOffCurve {
   std::atomic<bool> is_turn_disputed_ = false;
   /// Some plant holds its voltage in every ordinary root, and none that might has led to one.
   bool lacks_any_root_ = false;
+  Descent descent_;
   std::optional<Candidate> nearest_;
   Candidate narrowly_short_;
   CheckedPoint past_handover_;
