@@ -47,6 +47,22 @@ def test_an_island_whose_condenser_watches_another_is_dark(solve_named, far_area
     assert sum(area["lost_load_mw"] for area in solve_named(tables, "North,branch,North").areas()) == lost_mw
 
 
+@pytest.mark.parametrize("far_area", [1, 2])
+@pytest.mark.parametrize("link", [0, 1])
+def test_a_condenser_follows_the_snapshots_switching(solve_named, far_area, link):
+    def state(in_model, readings=""):
+        tables = with_condenser(far_area, f"Lane,Farm,Shed,0,0.03,1; Link,Shed,Vale,0,0.03,{in_model}")
+        tables = extended(tables, bus=f"Post,400,,{far_area},,1", branch="Spur,Vale,Post,0,0.03,1")
+        solution = solve_named(tables, "North,branch,North", readings=readings)
+        return {
+            (outage, name): vm_pu
+            for outage in (None, "North")
+            for name, vm_pu in solution.values("buses", "vm_pu", outage).items()
+        }
+
+    assert state(1 - link, f"branch,Link,status,{link}") == pytest.approx(state(link), abs=1e-4)
+
+
 def pocket(solve_named, flows_mw, far_area, vm_pu=0, pmax_mw="", farm_mw=0):
     """Gives the outages that are not secure. The second boundary ends at the works, which may be another center's."""
     first, second = (f"400,X{place},0.03,{-mw},{vm_pu},{pmax_mw}" for place, mw in enumerate(flows_mw))
