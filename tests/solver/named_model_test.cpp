@@ -133,7 +133,7 @@ TEST(Plants, OneThatHoldsNoVoltageAndSharesNoSlackCarriesNoIsland) {
   EXPECT_FALSE(Federation(feeder_with("5,0,90,1,-50,50"), feeder).solve()->report("feeder").buses[0].energised);
 }
 
-TEST(Plants, AnIslandWhoseOnlyOneWatchesAnotherIslandIsShortAndRefusesNothing) {
+TEST(Plants, AnIslandWhoseOnlyOneWatchesAnotherIslandIsDarkAndRefusesNothing) {
   const grid::Grid grid = grid::read_named_text(
       "tieline model,1\nbase_mva,100\n[bus]\nname,base_kv,reference\nHill,110,1\nVale,110,\nFarm,110,\n"
       "[branch]\nfrom_bus,to_bus,x_pu\nHill,Vale,0.05\n[load]\nbus,p_mw\nVale,50\nFarm,10\n"
@@ -142,7 +142,9 @@ TEST(Plants, AnIslandWhoseOnlyOneWatchesAnotherIslandIsShortAndRefusesNothing) {
   const auto run = Federation(grid, {}).solve();
   ASSERT_EQ(run->base().refusal(), peer::REASON_NONE);
   EXPECT_TRUE(run->report().buses[1].energised);
-  EXPECT_TRUE(run->report().buses[2].unsolved);
+  EXPECT_FALSE(run->report().buses[2].unsolved);
+  EXPECT_EQ(run->report().lost_load_mw, 10);
+  EXPECT_TRUE(grid::with_snapshot(grid, {}, Rules::of_0_9).generators[1].regulates);
 }
 
 TEST(Plants, AnOldSolutionKeepsTheIslandOfOneWithAFixedOutput) {
@@ -176,6 +178,16 @@ TEST(Boundaries, AnOldSolutionKeepsTheFlowIntoAnIslandWhoseUnitIsSmall) {
       "case.csv", {});
   EXPECT_TRUE(grid::with_snapshot(model, {}).generators.at(1).in_service);
   EXPECT_EQ(grid::with_snapshot(model, {}, Rules::of_0_9).generators.size(), 1);
+}
+
+TEST(Boundaries, AnOldSolutionKeepsOneWithoutARangeUnbounded) {
+  const grid::Grid model = grid::read_named_text(
+      "tieline model,1\nbase_mva,100\n[bus]\nname,base_kv\nFarm,110\n"
+      "[tie]\nbus,base_kv,boundary,x_pu,p_mw\nFarm,110,X,0.1,-50\n[load]\nbus,p_mw\nFarm,50\n[end]\n",
+      "case.csv", {});
+  EXPECT_EQ(grid::with_snapshot(model, {}).generators.at(0).most_mw, 125);
+  const grid::Generator then = grid::with_snapshot(model, {}, Rules::of_0_9).generators.at(0);
+  EXPECT_TRUE(std::isinf(then.most_mw) && std::isinf(then.pmax_mw));
 }
 
 TEST(Bays, AnOldSolutionKeepsWhatTheyHadSwitchedOff) {

@@ -6,6 +6,7 @@
 #include <array>
 #include <complex>
 #include <cstdlib>
+#include <numbers>
 #include <numeric>
 
 #include "grid/formats/named_text.hpp"
@@ -31,7 +32,8 @@ struct Pocket {
     double pmax_mw = 0;
     double held_pu = 0;
     bool is_reference = false;
-    double stated_pu = 0;  ///< Of a boundary.
+    double stated_pu = 0;  ///< Of a boundary, as is the next.
+    double room_mw = 0;
 
     [[nodiscard]] bool has_unit() const { return pg_mw > 0 || held_pu > 0; }
   };
@@ -75,6 +77,21 @@ void add_boundaries(Pocket& pocket, Feed feed, Dice& dice) {
   }
 }
 
+void bound_boundaries(Pocket& pocket) {
+  double drawn_mw = 0;
+  double delivered_mw = 0;
+  for (const Pocket::Node& node : pocket.nodes) {
+    (node.load_mva.real() > 0 ? drawn_mw : delivered_mw) += std::abs(node.load_mva.real());
+  }
+  double most_of_flow = 2.5;
+  for (double times = drawn_mw / delivered_mw; times > std::pow(2, 0.25); times /= std::numbers::sqrt2) {
+    most_of_flow *= std::numbers::sqrt2;
+  }
+  for (Pocket::Node& far : std::span(pocket.nodes).subspan(pocket.inner)) {
+    far.room_mw = far.held_pu > 0 ? (1 - most_of_flow) * far.load_mva.real() : 0;
+  }
+}
+
 Pocket draw_pocket(int seed) {
   Dice dice(seed);
   Pocket pocket{.inner = members + dice.below(5)};
@@ -100,6 +117,7 @@ Pocket draw_pocket(int seed) {
     pocket.lines.push_back({dice.below(to), to, {dice.between(0.002, 0.03), dice.between(0.02, 0.1)}});
   }
   add_boundaries(pocket, feed, dice);
+  bound_boundaries(pocket);
   for (Pocket::Line& line : pocket.lines) {
     line.sheds = dice.chance(0.3);
     line.has_relay = line.sheds && dice.chance(0.5);
@@ -274,10 +292,26 @@ class Reference {
     }
     const double sum = std::accumulate(shares_.begin(), shares_.end(), 0.0);
     std::ranges::transform(shares_, shares_.begin(), [&](double weight) { return weight / sum; });
+    for (const int node : lit_) {
+      if (rule == SlackRule::shared && node >= state_.inner && shares_[node] > 0) {
+        bound_pu_ = state_.nodes[node].room_mw / 100 / shares_[node];
+      } else {
+        own_share_ += shares_[node];
+      }
+    }
+  }
+
+  /// The boundaries reach their bounds together, and the pocket's own units give the rest.
+  [[nodiscard]] double slack_at(int node) const {
+    if (slack_pu_ <= bound_pu_) {
+      return shares_[node] * slack_pu_;
+    }
+    const bool is_own = node < state_.inner && shares_[node] > 0;
+    return shares_[node] * (bound_pu_ + (is_own ? (slack_pu_ - bound_pu_) / own_share_ : 0));
   }
 
   [[nodiscard]] Phasor wanted_pu(int node) const {
-    return (state_.nodes[node].pg_mw - state_.nodes[node].load_mva) / 100.0 + shares_[node] * slack_pu_;
+    return (state_.nodes[node].pg_mw - state_.nodes[node].load_mva) / 100.0 + slack_at(node);
   }
 
   /// The node's own admittance, and the current that its neighbours drive into it.
@@ -316,6 +350,8 @@ class Reference {
   std::vector<int> lit_;
   std::vector<double> shares_;
   double slack_pu_ = 0;
+  double bound_pu_ = std::numeric_limits<double>::infinity();  ///< The slack at which they do.
+  double own_share_ = 0;
 };
 
 struct Tally {

@@ -1,6 +1,7 @@
 #include "grid/model/pockets.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/rules.hpp"
@@ -113,8 +114,10 @@ void Supply::add(const Supply& other) {
 }
 
 // The net flow alone can be near zero from the strongest network. So each has a share of the whole load.
+// Members' sums are known only to 1 in 64. Coarse steps keep that from showing in the states.
 double Supply::most_of_flow(Sign sign) const {
-  return most_of_share * std::max(1.0, drawn_mw / std::max(delivered_mw.at(raw(sign)), trickle_mw));
+  const double times = std::max(1.0, drawn_mw / std::max(delivered_mw.at(raw(sign)), trickle_mw));
+  return most_of_share * std::exp2(std::round(2 * std::log2(times)) / 2);
 }
 
 bool Supply::goes_by_flows() const {
