@@ -97,6 +97,17 @@ TEST(Traffic, HoldsNoMarkOfADeviceThatMoves) {
   }
 }
 
+TEST(Traffic, HoldsNoMarkAmongOpposedPlants) {
+  MarkedStudy study(buses);
+  study.add_opposed_plant();
+  TappedRun run(study, 1);
+  run.publish();
+  EXPECT_THAT(run.audit().findings(), IsEmpty());
+  for (const char* field : {"Reactances.of_all", "Reactances.of_loads", "Reactances.opposed"}) {
+    EXPECT_TRUE(run.audit().seen().contains(field)) << field << " never crossed";
+  }
+}
+
 TEST(Traffic, HoldsNoMarkOfAStudy) {
   MarkedStudy study(2 * buses, 0, 24, 6);  // So many that the first center keeps no equivalent of the absent one.
   study.add_dc_lines();

@@ -20,6 +20,9 @@ The driver factors their sum. That is exact, so the hint only decides whether an
 | Before | 1,012 | 1,768 | 80 |
 | After | 7 | 2.3 | 0.2 |
 
+Of eight large studies, one has a hint: the strained one of seed 990304. Its base case fell from 74 exchanges to 6, and its 51 collapses from 828 exchanges, 95 MB and 66 CPU-s to 423, 64 and 31, with the same verdicts.
+The other seven base cases send the same bytes as before.
+
 No finding of the oracle differs in 100 random networks with 6,568 cases, and the base states of 600 still agree in four cuts.
 
 **Where an area's bit still counts.** It stops the sparing of distant areas, and two short cuts of the test of the branch. Each then takes the longer way to the same answer.

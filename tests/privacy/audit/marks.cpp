@@ -136,6 +136,24 @@ void MarkedStudy::add_dc_lines() {
   split();
 }
 
+void MarkedStudy::add_opposed_plant() {
+  grid::Grid& grid = study_.grid;
+  grid::Generator unit = *std::ranges::find(grid.generators, true, &grid::Generator::in_service);
+  grid::Branch capacitor{static_cast<int>(grid.branches.size()) + 1, unit.bus, static_cast<int>(grid.buses.size())};
+  marks_.plant_value(capacitor.circuit.x_pu = -0.05);
+  grid.branches.push_back(capacitor);
+  grid::Bus bus = grid.buses[unit.bus];
+  bus.number = marks_.plant_integer(first_row_ - 2);
+  bus.type = grid::BusType::pv;
+  bus.pd_mw = bus.qd_mvar = 0;
+  unit.element = static_cast<int>(grid.generators.size()) + 1;
+  unit.bus = static_cast<int>(grid.buses.size());
+  unit.pg_mw = unit.pmin_mw = 0;
+  grid.buses.push_back(bus);
+  grid.generators.push_back(unit);
+  split();
+}
+
 void MarkedStudy::add_names() {
   for (auto& [center, model] : models_) {
     grid::Draft draft;

@@ -53,6 +53,8 @@ class MarkedStudy {
   /// From a new island of the last center, with no tie: one line to that center and one to the first, and their
   /// outages.
   void add_dc_lines();
+  /// A new plant behind a bare series capacitor, which the first plant feeds.
+  void add_opposed_plant();
   /// Makes named models of the centers', with switches, loads, shunts and limits, and a marked name on everything.
   void add_names();
   /// After that: the shunts regulate, the branches at the ties get taps that do, and a scheme opens a switch.
