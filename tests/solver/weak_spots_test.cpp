@@ -65,6 +65,27 @@ TEST(WeakSpot, AFeederAtItsNoseBehindAPlantCostsNoExchange) {
   EXPECT_LE(exchanges(0.99999), exchanges(0.9));
 }
 
+TEST(WeakSpot, TheRoundingOfASketchMovesNoFeederAtItsNose) {
+  auto [grid, outages] = TwoAreas({2});
+  grid.line(4, 5, 2);
+  grid.bus(5).pd_mw = 0.9999 * 25;
+  const auto run = solve(grid, outages);
+  const peer::OutageResult& result = run->outage(outages.front().id);
+  const Solve::Center& center = run->centers().rbegin()->second;
+  const OutageReporter read = outage_reporter(*center.solver, center.snapshot, center.record.results);
+  const std::vector<center::OutageState> stored = center.states_after(OutageKey{result.key()});
+  const double exact_pu = read(result, stored).buses.back().vm_pu;
+  ASSERT_LT(exact_pu, 0.72);
+  ASSERT_EQ(stored.at(0).batch().flow_sketch_size(), 3);
+  for (int sum = 0; sum < 3; ++sum) {
+    for (const float error_pu : {-8e-5F, -2e-5F, 2e-5F, 8e-5F}) {
+      std::vector<center::OutageState> rounded = stored;
+      rounded[0].mutable_batch()->mutable_flow_sketch()->at(sum) += error_pu;
+      EXPECT_NEAR(read(result, rounded).buses.back().vm_pu, exact_pu, 1e-4) << "sum " << sum << " by " << error_pu;
+    }
+  }
+}
+
 TEST(WeakSpot, AnOutageThatFailedOnceIsBackInTheLanesAtOnce) {
   auto [grid, outages] = TwoAreas({1});
   grid.line(2, 5, 0.5);

@@ -23,6 +23,11 @@ inline constexpr double same_flow_pu = tie_tolerance_pu / 2;
 inline constexpr double exact_pu = 1e-8;
 inline constexpr double negligible_flow_pu = 1e-5;
 inline constexpr double negligible_turn_rad = 5e-7;
+/// Up to this many times those, the exact root's ties are within their tolerance too. Closing such a gap then moves no
+/// voltage by more than the second for each time, unless a nose magnifies it, or it leads to a twin beyond the third.
+inline constexpr double slight_gap = 10;
+inline constexpr double move_by_gap_pu = same_distance;
+inline constexpr double twin_distance = 0.01;
 /// Gauss and Newton's method takes about three steps, and more just past the fold of a resonance.
 inline constexpr int most_steps = 30;
 inline constexpr double settled_distance = 1e-7;

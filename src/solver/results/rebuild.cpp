@@ -52,8 +52,12 @@ class Reading {
       if (std::optional<Interior> closer = refined(interior)) {
         interior = std::move(*closer);
       }
-      if (std::ranges::all_of(gaps_of(interior), is_negligible) || (trial == Trial::whole && settle(interior))) {
+      const double gap = widest_gap(interior);
+      if (gap < 1) {
         return interior;
+      }
+      if (Interior settled = interior; trial == Trial::whole && settle(settled)) {
+        return is_unfounded(settled.distance_from(interior.state()), gap) ? interior : settled;
       }
     }
     if (trial == Trial::newton_only) {
@@ -67,7 +71,20 @@ class Reading {
   }
 
  private:
-  static bool is_negligible(const Gap& gap) { return std::abs(gap.size) < gap.negligible; }
+  /// The sketch has the rounding of the solve that made it. Beside a nose, the least residuals that make up for that
+  /// are at the weak bus, and move it far. The ties hardly see that bus, so they say nothing against the exact root.
+  static bool is_unfounded(double move_pu, double gap) {
+    return gap < reading::slight_gap && move_pu > gap * reading::move_by_gap_pu && move_pu < reading::twin_distance;
+  }
+
+  /// As a multiple of what is negligible.
+  [[nodiscard]] double widest_gap(const Interior& interior) const {
+    double widest = 0;
+    for (const Gap& gap : gaps_of(interior)) {
+      widest = std::max(widest, std::abs(gap.size) / gap.negligible);
+    }
+    return widest;
+  }
 
   static Interior factored(Interior interior) {
     interior.refactor();
