@@ -150,6 +150,13 @@ class ReplicaStudies final : public Studies {
 
   [[nodiscard]] std::vector<Study> newest_first() const override { return jobs_.newest_first(); }
 
+  // Siblings are asked only about a center that is lost altogether. One that is not speaks for itself.
+  [[nodiscard]] bool is_down(CenterId center) const override {
+    return host_.liveness.known_down(host_.membership.at(center)) &&
+           std::ranges::none_of(host_.membership.replicas_of(center),
+                                [this](ReplicaId replica) { return host_.liveness.is_well_connected(replica); });
+  }
+
   void set_forecast(WallTime time, std::string rows, Turn turn, std::function<void(Kept)> done) override {
     notes_.drop_past_forecasts();
     if (notes_.has_room(microseconds_of(time), rows.size())) {

@@ -59,6 +59,8 @@ class Studies {
   virtual void list(std::function<void(std::optional<std::vector<Study>>)> done) = 0;
   /// Those that this replica has heard of.
   [[nodiscard]] virtual std::vector<Study> newest_first() const = 0;
+  /// Neither this replica nor, by their word, its siblings hear a replica of that center which can work.
+  [[nodiscard]] virtual bool is_down(CenterId center) const = 0;
 
   /// `rows` are laid over the snapshot in any center's study for that time.
   virtual void set_forecast(WallTime time, std::string rows, Turn turn, std::function<void(Kept)> done) = 0;

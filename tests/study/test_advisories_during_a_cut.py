@@ -3,7 +3,7 @@
 import json
 
 from namespaces import in_namespaces
-from open_bugs import open_bug, promised, within
+from open_bugs import within
 from scene import Scene
 from tiny import Bus, Line, Network, Unit
 from wide_area import WideArea
@@ -39,7 +39,6 @@ def test_replicas_that_have_lost_one_center_give_no_result_of_their_own(program,
                 assert len(slacks_mw) <= 1, f"study {name} has the slacks {slacks_mw}"
 
 
-@open_bug("cut-off-replica-raises-false-alarms")
 @in_namespaces
 def test_a_replica_without_its_outside_link_raises_no_alarm_for_a_late_feed(program, tmp_path):
     """The late center's unit supplies a new load. Without its readings, that would overload the first line."""
@@ -62,4 +61,4 @@ def test_a_replica_without_its_outside_link_raises_no_alarm_for_a_late_feed(prog
         scene.submit(2, ["gen,2,pg,420"], measured_at)
         assert scene[1].outcome(2)["state"] == "published"
         assert not scene.read(1)["violations"]
-        promised(not alarms(), f"no solution has a violation, and the alarms are {alarms()}")
+        assert not alarms()

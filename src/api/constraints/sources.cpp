@@ -108,8 +108,9 @@ bool Sources::stands_in_for_a_solution(const AlarmSource& estimate) const {
   }
   const auto is_down = [this](std::uint32_t center) {
     const std::vector<ReplicaId> replicas = replica_.setup().membership.replicas_of(CenterId{center});
-    return 2 * std::ranges::count_if(replicas, std::bind_front(&node::Replica::connected, &replica_)) <=
-           std::ssize(replicas);
+    const auto connected = std::ranges::count_if(replicas, std::bind_front(&node::Replica::connected, &replica_));
+    // The book is the whole center's, so this replica's own links are not enough to go by.
+    return 2 * connected <= std::ssize(replicas) && replica_.studies().is_down(CenterId{center});
   };
   return replica_.store().has_refused(snapshot) || std::ranges::any_of(estimate.absent(), is_down);
 }
