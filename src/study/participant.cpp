@@ -1,6 +1,7 @@
 #include "study/participant.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/check.hpp"
 #include "base/malformed.hpp"
@@ -518,6 +519,9 @@ void Participant::start_drivers() {
 void Participant::drive(std::uint32_t batch, std::shared_ptr<solver::SolveDriver> driver, bool is_hard_task) {
   const auto stepped = [=, this](solver::Step& step, solver::AnswerId id, std::optional<std::string> detail) {
     own_area().keep(id, std::move(detail), host_.self.center);
+    for (const peer::Question& question : step.questions | std::views::values) {
+      own_area().note_slacks(host_.self.center, question);
+    }
     solver::merge(finished_, step.finished);
     windows_->stepped(batch, is_hard_task, step);
     if (windows_->is_empty()) {
@@ -532,14 +536,25 @@ void Participant::drive(std::uint32_t batch, std::shared_ptr<solver::SolveDriver
 
 void Participant::confirm() {
   peer::Manifest keys;
+  bool has_undetermined = false;
   for (const peer::OutageResult& outage : finished_.outages()) {
     peer::OutageResult& stage = *keys.add_outages();
     stage.set_key(outage.key());
     if (outage.has_settles()) {
       stage.set_settles(outage.settles());
     }
+    if (outage.no_solution() == peer::REASON_UNDETERMINED) {
+      stage.set_no_solution(peer::REASON_UNDETERMINED);
+      has_undetermined = true;
+    }
   }
   solver::PerCenter<peer::StudyRequest> requests;
+  // Such an outage rests on no answer, and yet any center may have seen it go beyond its span.
+  for (const Center& center : host_.membership.centers) {
+    if (has_undetermined && !absent_.contains(center.id)) {
+      *requests[center.id].mutable_confirm() = keys;
+    }
+  }
   for (const peer::UsedAnswer& used : finished_.used()) {
     peer::Manifest& part = *requests[CenterId{used.center()}].mutable_confirm();
     if (part.used().empty()) {

@@ -65,13 +65,40 @@ std::set<std::uint64_t> settled_from_beyond(const SlackBound& bound, const Islan
   return beyond;
 }
 
+/// Those have no state to judge, and the false equations may be why.
+std::set<std::uint64_t> failed_beyond(const peer::Manifest& manifest, const std::set<std::uint64_t>& strayed) {
+  std::set<std::uint64_t> failed;
+  for (const peer::OutageResult& stage : manifest.outages()) {
+    const std::uint64_t outage = stage.has_settles() ? stage.settles() : stage.key();
+    if (stage.no_solution() == peer::REASON_UNDETERMINED && strayed.contains(outage & solver::inherited_key_bits)) {
+      failed.insert(stage.key());
+    }
+  }
+  return failed;
+}
+
 }  // namespace
+
+void StudiedArea::note_slacks(CenterId owner, const peer::Question& question) {
+  if (!bound_) {
+    return;
+  }
+  for (const peer::Question& each : question.several().each()) {
+    note_slacks(owner, each);
+  }
+  for (const peer::Move& move : question.path().moves()) {
+    if (move.boundary_size() >= 2 && !bound_->allows_outage(move.boundary().rbegin()[1])) {
+      strayed_[owner].insert(question.path().outage() & solver::inherited_key_bits);
+    }
+  }
+}
 
 void StudiedArea::serve(const Duty& duty) {
   const peer::StudyRequest& request = duty->common().study();
   if (request.has_question()) {
     answer(duty, request.question(), case_);
   } else if (request.has_outage_question()) {
+    note_slacks(duty.from().center, request.outage_question());
     settled_.when(
         [this, duty](const auto& settled) { answer(duty, duty->common().study().outage_question(), settled); });
   } else if (request.has_equivalent()) {
@@ -122,7 +149,8 @@ void StudiedArea::confirm(const Duty& duty) {
   scope_.compute(
       Urgency::long_chain,
       [center = center_, manifest = duty.keep(duty->common().study().confirm()), find = details(), bound = bound_,
-       base = base_slacks_, with_rounds = with_rounds_[duty.from().center]]() -> std::optional<peer::StudyResponse> {
+       base = base_slacks_, with_rounds = with_rounds_[duty.from().center],
+       strayed = strayed_[duty.from().center]]() -> std::optional<peer::StudyResponse> {
         const peer::Manifest* only = manifest.get();
         if (!solver::misread_answers(center, {&only, 1}, find).empty()) {
           return std::nullopt;
@@ -131,6 +159,7 @@ void StudiedArea::confirm(const Duty& duty) {
         if (bound) {
           beyond = stages_beyond(*bound, base, *only, find);
           beyond.merge(settled_from_beyond(*bound, base, *only, with_rounds, find));
+          beyond.merge(failed_beyond(*only, strayed));
         }
         peer::StudyResponse response;
         response.mutable_beyond_span()->Assign(beyond.begin(), beyond.end());
@@ -152,6 +181,7 @@ void StudiedArea::settle(std::shared_ptr<const peer::BaseResult> base) {
   const std::vector<solver::AnswerId> named = solver::base_answers(center_, *base);
   std::erase_if(details_, [&](const auto& each) { return std::ranges::count(named, each.first) == 0; });
   with_rounds_.clear();
+  strayed_.clear();
   if (!std::ranges::all_of(named, [this](solver::AnswerId answer) { return details_.contains(answer); })) {
     scope_.after({}, lost_);  // They were given before a restart.
     return;

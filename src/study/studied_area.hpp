@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -34,6 +35,8 @@ class StudiedArea {
   void when_settled(Later<solver::AreaBase>::Waiter waiter) { settled_.when(std::move(waiter)); }
   /// `owner` is the center whose rounds of settling the detail may have.
   void keep(solver::AnswerId answer, std::optional<std::string> detail, std::optional<CenterId> owner);
+  /// Of a question about outages that `owner` puts, to this area or to any other if it is the owner itself.
+  void note_slacks(CenterId owner, const peer::Question& question);
   /// The details so far, for any thread.
   [[nodiscard]] solver::FindDetail details() const;
 
@@ -53,6 +56,8 @@ class StudiedArea {
   Later<solver::AreaBase> settled_;
   std::map<solver::AnswerId, std::shared_ptr<const std::string>> details_;
   solver::PerCenter<std::vector<solver::AnswerId>> with_rounds_;  ///< Those details, by the outages' owner.
+  /// By their owner: outages that have been sought beyond the span, by the bits that their rounds inherit.
+  solver::PerCenter<std::set<std::uint64_t>> strayed_;
   Scope scope_;
 };
 

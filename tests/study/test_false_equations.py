@@ -1,7 +1,6 @@
 """Beyond its span a neighbour's units have no limits. Nothing that follows from those equations is shown."""
 
 import pytest
-from open_bugs import open_bug, promised
 from studying import HEADER, ask, done, outcome
 
 # With more output at Dam, the loss of A trips it. Full then reaches its PMAX, and the power comes over Two. Were Full
@@ -61,7 +60,6 @@ def test_a_cut_off_neighbour_is_not_said_to_diverge(solve_named, town_mw):
     assert study["reason"] == "unbalanced"
 
 
-@open_bug("outage-that-fails-beyond-the-span-is-not-counted")
 def test_an_outage_whose_false_equations_fail_is_counted(solve_named):
     tables = {
         "bus": "name,base_kv,area,reference; City,400,1,1; Far,400,2,; Hub,400,2,",
@@ -73,4 +71,4 @@ def test_an_outage_whose_false_equations_fail_is_counted(solve_named):
     study = done(asker, snapshot=1, outages=["Peak"], changes=f"{HEADER}gen,Peak,pg,1510\ngen,Dam,pg,1090\n")
     rows = asker.get(f"/v1/studies/{study['study']}/contingencies")["contingencies"]
     assert [row["reason"] for row in rows] == ["undetermined"]
-    promised(study["outages_beyond_bound"] == 1, "nothing tells why the outage is undetermined")
+    assert study["outages_beyond_bound"] == 1

@@ -13,6 +13,6 @@ that no unit lacked a limit. The answer does not depend on the hidden limits.
 **Cost.** A lesser island with a neighbour's buses that truly diverges makes the study `unbalanced` too, unless the solution had that neighbour
 in an unsolved island or a shortfall, so that it hides nothing. The schedules could tell some of these apart, but are declared by area, and not by island.
 
-**Left.** An outage whose false equations fail without a state is `undetermined`, but `outages_beyond_bound` does not count it. That is `outage-that-fails-beyond-the-span-is-not-counted`.
+**Left.** An outage whose false equations fail without a state is `undetermined`, but `outages_beyond_bound` does not count it. That was [cured later](outage-that-fails-beyond-the-span-is-not-counted.md).
 
 **Test.** `test_a_cut_off_neighbour_is_not_said_to_diverge` in `tests/study/test_false_equations.py`.
