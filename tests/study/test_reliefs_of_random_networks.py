@@ -72,18 +72,27 @@ def check_factors(desk, study, slack, counts):
             counts[field] += abs(true) > 0.01 * size
 
 
+def slope_by_studies(desk, helper, row, step):
+    """And by how much those of its two sides differ."""
+    change = f"{row['table']},{row['element']},{row['field']}"
+    lower, upper = (desk.value(desk.study_on_top(helper, f"{change},{row['value'] + by}\n")) for by in (-step, step))
+    return (upper - lower) / (2 * step), abs(lower + upper - 2 * desk.relief["value"]) / step
+
+
 def check_factors_by_studies(desk, counts):
     """The central power flow knows no named model. A study's own error leaves only twice the tolerance to be shown."""
     rows = [(helper, row) for helper, own in zip(desk.replicas, desk.reliefs, strict=True) for row in own["factors"]]
     desk.dice.shuffle(rows)
     for field, (helper, row) in {row["field"]: (helper, row) for helper, row in rows if row["field"] != "pg"}.items():
         size, step = size_of(desk.kind, field), 0.5 * LIKE_A_MW.get(field, 1)
-        lower, upper = (
-            desk.value(desk.study_on_top(helper, f"{row['table']},{row['element']},{field},{row['value'] + by}\n"))
-            for by in (-step, step)
-        )
-        if abs(lower + upper - 2 * desk.relief["value"]) < 0.004 * size * step:
-            if abs(row["factor"] - (true := (upper - lower) / (2 * step))) > 0.004 * max(size, abs(true)):
+        true, bend = slope_by_studies(desk, helper, row, step)
+        if bend < 0.004 * size:
+            tolerance = 0.004 * max(size, abs(true))
+            # Kinks on both sides can cancel in the bend. A wrong factor is as wrong over a shorter step.
+            if not (
+                abs(row["factor"] - true) <= tolerance
+                or abs(row["factor"] - slope_by_studies(desk, helper, row, step / 10)[0]) <= tolerance
+            ):
                 yield f"{row} for {true}"
             counts[field] += abs(true) > 0.01 * size
 
