@@ -11,4 +11,8 @@
 It is the caution `jump`, for the center and its neighbours, from 100 MW and half of that center's tie flows. It shows in the first wrong
 solution and in the first right one, and not between them. A trip of that size raises it too. If the solution before cannot be read, there is none.
 
+**Keeping it while the loads read zero** is still open. We worked through a read that looks back over several solutions, and did not build it. When the onset leaves that window, the return to
+the right readings looks like a new jump, and the caution comes back on right solutions. Every cold read would also unpack the whole window. And a trip never returns, so something must end its caution.
+The likely cure is to store the standing jumps with each solution, and to end one when the export returns or the slack is back where it was, as it is after a true trip.
+
 **Tests.** `tests/study/test_jump_in_interchange.py`, and every view in `tests/api/test_cautions.py`.

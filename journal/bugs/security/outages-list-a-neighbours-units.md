@@ -12,6 +12,19 @@ unit's. The slack times that PMAX is the lost output. No limit takes part, so no
 27 and 300, 45 and 650, 35 and 500 MW. It takes only the center's own units' true outputs after each outage, which are the product's answer.
 Only another rule for the slack, or leaving the units out of the list, would hide them.
 
+**Why no cure is possible.** Take two federations that differ only in the neighbour's PMAX: 800 and 1,450 MW in the test's, 1,000 and 1,250 MW in the other. Their base cases are the same at any load.
+The slack is shared by PMAX, so once the first unit's 63 MW are lost, the asker's unit of 400 MW takes 63 × 400 / 1,850 = 13.62 MW in one, and 63 × 400 / 1,650 = 15.27 MW in the other.
+Its tie carries just that. Each center is promised its own flows after every listed outage to 0.01 MW, and these differ by 165 times as much. So any right answer tells the two apart, by whatever
+protocol it was computed, even by a trusted third party.
+
+| Way out | What it breaks |
+|---|---|
+| Round the slack, or add noise | To hide PMAX within a quarter, the asker's flows would be 1.6 MW off here, and far more beside a large unit. Its violations would be wrong |
+| Hide or shuffle the keys | The outages can be matched by their flows, which change little between two snapshots |
+| Let the lost unit keep its weight, and share out its part again | That is the same sum |
+| Weights that do not depend on PMAX | It is another power flow than the one promised, and still gives the lost output |
+| Give only the worst outage for each element | Users lose the state after an outage, and the worst one's unit still shows |
+
 **What changed.** `docs/privacy.md` admitted only a unit that reaches its limit within the span. It now says what can be learned.
 
 **Test.** `tests/privacy/test_units_listed_as_outages.py`, marked as open.
