@@ -679,6 +679,7 @@
 - [Lockstep at doubtful noses fills the cycle](hard-outages/lockstep-at-noses-fills-the-cycle.md)
 - [Lost tie hides two noses](hard-outages/lost-tie-hides-two-noses.md)
 - [A lower root was published after a unit tripped](hard-outages/lower-branch-published-after-a-unit-trips.md)
+- [A staircase of turns left solvable outages undetermined](hard-outages/many-plants-leave-outages-undetermined.md)
 - [A margin of 0 for 0.41](hard-outages/margin-depends-on-the-last-snapshot.md)
 - [A large network's long steps can pass over a turn](hard-outages/margin-of-a-large-network-passes-a-turn.md)
 - [The margin of a lost source is too small](hard-outages/margin-of-a-lost-source-is-too-small.md)
@@ -816,6 +817,7 @@
 - [Solutions were not in full precision](results/solutions-lost-digits.md)
 - [Upgrade hides a published violation](results/upgrade-hides-a-published-violation.md)
 - [After an upgrade, an outage read back on a twin root](results/upgrade-reads-an-old-outage-on-a-twin-root.md)
+- [A read moved a weak feeder off its exact state](results/weak-feeder-state-is-inexact.md)
 - [Losses left out what is lost at units](results/what-is-lost-at-units.md)
 
 ## Runtime
@@ -1093,6 +1095,7 @@
 - [An estimate lit a dark pocket](studies/an-estimate-lit-a-dark-pocket.md)
 - [An accepted study vanished](studies/confirmed-study-vanishes.md)
 - [A study that corrected a refused snapshot failed as unbalanced](studies/correction-study-fails-as-unbalanced.md)
+- [One replica without its outside link raised false alarms](studies/cut-off-replica-raises-false-alarms.md)
 - [A forecast that every replica had dropped gave no reason](studies/dropped-forecast-has-no-reason.md)
 - [The ends of studies are never removed](studies/ends-of-studies-are-never-removed.md)
 - [An estimate dropped the absent owner's worst tie outages](studies/estimate-drops-the-worst-tie-outages.md)
@@ -1113,6 +1116,7 @@
 - [A center that failed just after the activation left the others without estimates](studies/no-estimate-after-the-activation.md)
 - [A forecast was read by a later model](studies/old-forecast-takes-a-later-model.md)
 - [Sound studies failed beside a neighbour on 0.7.0](studies/old-neighbour-gets-sound-studies-refused.md)
+- [An outage that failed beyond the span was not counted](studies/outage-that-fails-beyond-the-span-is-not-counted.md)
 - [An estimate stayed pending after its snapshot was published](studies/overtaken-estimate-stays-pending.md)
 - [After a batch of studies, an estimate left out every healthy neighbour](studies/own-studies-get-healthy-centers-estimated.md)
 - [A minority's partial cuts made studies late](studies/partial-cuts-make-studies-late.md)
@@ -1147,6 +1151,7 @@
 
 - [The changelog lacked two new refusals](testing/changelog-lacks-two-new-refusals.md)
 - [The delayed network starved on two cores](testing/delayed-network-starves-on-two-cores.md)
+- [Kinks on both sides faulted a right factor](testing/kinks-on-both-sides-fault-a-right-factor.md)
 - [Two tests drew the same ports](testing/tests-draw-the-same-ports.md)
 - [The tests filled the disk](testing/tests-fill-the-disk.md)
 - [Tests that failed by chance](testing/tests-that-failed-by-chance.md)

@@ -41,12 +41,15 @@ def test_a_curve_is_connected_where_plants_hand_over_at_rough_states(program, se
     audit(program, "--random", seed, 1, "--only", outage, *MANY_PLANTS, least_solved=2)
 
 
-def test_more_narrow_turns_than_a_search_can_pass_are_no_collapse(program):
-    audit(program, "--random", 983030055, 1, "--only", "branch-10", *MANY_PLANTS, least_solved=0)
+@pytest.mark.parametrize(("seed", "outage"), [(983030055, "branch-10"), (983060029, "branch-17")])
+def test_an_outage_is_solved_whose_curve_is_a_staircase_of_turns(program, seed, outage):
+    assert "MISSED" not in audit(program, "--random", seed, 1, "--only", outage, *MANY_PLANTS, least_solved=1)
 
 
-def test_a_way_round_that_stalls_at_a_flat_turn_is_no_collapse(program):
-    audit(program, "--random", 983060029, 1, "--only", "branch-17", *MANY_PLANTS, least_solved=0)
+def test_the_first_of_more_narrow_turns_than_a_search_can_pass_is_no_collapse(program):
+    """The curve turns at 0.013, and goes on to 0.749."""
+    told = audit(program, "--random", 1007160069, 1, "--only", "generator-1", *MANY_PLANTS, least_solved=0)
+    assert "collapses 0" in told
 
 
 def test_trials_of_a_few_among_many_plants_show_no_collapse(program):
@@ -139,19 +142,5 @@ def test_a_padded_outage_that_only_a_draw_solves_is_solved(program):
     audit(program, "--kept", case, "--only", "generator-10", "--padded", least_solved=2)
 
 
-@open_bug("many-plants-leave-outages-undetermined")
-def test_an_outage_with_many_narrow_turns_among_many_plants_is_solved(program):
-    told = audit(program, "--random", 983030055, 1, "--only", "branch-10", *MANY_PLANTS, least_solved=0)
-    promised("MISSED" not in told, told)
-
-
-@open_bug("way-round-lands-off-the-curve")
-def test_an_outage_with_a_flat_turn_among_many_plants_is_solved(program):
-    told = audit(program, "--random", 983060029, 1, "--only", "branch-17", *MANY_PLANTS, least_solved=0)
-    promised("MISSED" not in told, told)
-
-
-@open_bug("weak-feeder-state-is-inexact", is_race=True)
 def test_the_state_of_a_feeder_that_sinks_to_half_its_voltage_is_exact(program):
-    """The processor's rounding chooses between two paths, and only one of them ends too early."""
     audit(program, PUBLIC_CASES / "case2383wp.m", "--grafts", 1010240001, 1, least_solved=20)

@@ -359,6 +359,14 @@ void Interior::advance_droops(bool at_schedule) {
   is_evaluated_ = false;
 }
 
+void Interior::narrow_droops(std::uint32_t narrowing) {
+  auto next = std::make_shared<Droops>(*droops_);
+  next->narrow(*network_, measured_voltages(), narrowing);
+  droops_ = std::move(next);
+  tangent_ = {};
+  is_evaluated_ = false;
+}
+
 bool Interior::lift_limits(std::size_t rank) {
   auto next = std::make_shared<Droops>(*droops_);
   const bool has_plant = next->lift_limits(*network_, measured_voltages(), rank);

@@ -131,6 +131,8 @@ class Interior {
   /// The plants begin to droop or, if they do, end one step and begin the next. `evaluate` must follow.
   /// They begin at their present outputs, or `at_schedule`.
   void advance_droops(bool at_schedule = false);
+  /// While they droop: see `Droops::narrow`. `evaluate` must follow.
+  void narrow_droops(std::uint32_t narrowing);
   /// One of them loses its limits while they droop: see `Droops::lift_limits`. `evaluate` must follow.
   bool lift_limits(std::size_t rank);
   /// They take the limit states that they have reached. `evaluate` must follow.

@@ -405,6 +405,10 @@ void step_in_lockstep(Interior& area, const peer::Move& move, Answer& answer) {
     answer.set_failed(step.droops() && step.unlimited_rank() > 0 && !area.lift_limits(step.unlimited_rank()));
     area.evaluate();
   }
+  if (step.narrowing() > 0 && area.droops() && !answer.failed()) {
+    area.narrow_droops(step.narrowing());
+    area.evaluate();
+  }
   if (!answer.failed()) {
     renew_factors(area, move);
     answer.set_has_jumped(!area.is_near_mark(2 * continuation::longest_switchback));

@@ -237,6 +237,11 @@ inline constexpr int most_trials = 36;
 /// Where small plants are left, more rounds follow while the best trial lacks under this part of what the last did.
 inline constexpr int most_rounds_of_trials = 6;
 inline constexpr double nearer_lack = 0.9;
+/// Narrowing droops begin at 0.0125 pu, since wider ones leave a weak network too little support, and end at 1e-4 pu.
+/// One that Newton's method has not followed in so many steps is too narrow to smooth the stairs.
+inline constexpr int first_narrowing = 2;
+inline constexpr int last_narrowing = 9;
+inline constexpr int steps_of_a_narrowing = 5;
 /// So many can all reach their limits within the bracket of one nose.
 inline constexpr int few_plants = 3;
 

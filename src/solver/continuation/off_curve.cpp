@@ -75,7 +75,7 @@ class SearchOffCurve {
         is_collapse_(!is_short_ && shows_turn(chain.end(), end_)),
         is_tangled_(is_tangled) {}
 
-  /// After `run`.
+  /// By the searches so far.
   [[nodiscard]] bool leaves_doubt(const Parties& parties) const {
     // With no voltage held and a start that fails the test of the branch, every limit can make a flat turn.
     const bool is_adrift = is_flat() && !starts_upper_ && !end_.last.any(&Answer::holds_voltage) &&
@@ -114,6 +114,10 @@ class SearchOffCurve {
       best = each.is_sound() && (!best.point || rank(each) > rank(best)) ? each : best;
     }
     best = nearest_.value_or(best);
+    if (!is_solution(best) && !is_wide_ && leaves_doubt(*coordinator.parties())) {
+      const Candidate root = co_await narrow_droops(coordinator, start_, outage_tolerance);
+      best = is_solution(root) ? root : best;
+    }
     const bool may_lose_control =
         !is_wide_ && !is_at_root() && rests_on_few_plants(is_alone(end_.last) ? last_state_ : end_.furthest());
     if (!is_solution(best) && (coordinator.has_lost_voltage_control() || may_lose_control)) {

@@ -204,6 +204,46 @@ class PlantTrials {
   double least_lack_pu_ = std::numeric_limits<double>::infinity();
 };
 
+/// The power flow with those droops, roughly. `wider` is one with wider droops, or the start if they are the first.
+Task<CheckedPoint> solve_narrowed(Coordinator& coordinator, CheckedPoint wider, int narrowing) {
+  const bool is_first = narrowing == relaxation::first_narrowing;
+  peer::NewtonStep step;
+  step.set_droops(true);
+  step.set_keeps_droops(true);
+  step.set_narrowing(narrowing);
+  step.set_length(is_first ? 0 : 1);
+  CheckedPoint here = std::move(wider);
+  for (int left = is_first ? relaxation::most_long_steps : relaxation::steps_of_a_narrowing; left > 0; --left) {
+    here = co_await coordinator.step_in_lockstep(here.point, 1, step);
+    if (!here || !std::isfinite(here->distance)) {
+      break;
+    }
+    const double corrector = here->length_of(0);
+    if (corrector < Droops::band_pu(narrowing) / 4) {
+      co_return here;
+    }
+    // It would leap to another root.
+    if (!is_first && corrector > continuation::longest_switchback) {
+      break;
+    }
+    step.set_length(std::min(1.0, relaxation::longest_step / corrector));
+  }
+  co_return CheckedPoint{};
+}
+
+/// Newton's method can go round in a circle at one width and not at the next, so only the second failure in a row ends
+/// it.
+Task<CheckedPoint> narrowest_state(Coordinator& coordinator, CheckedPoint start) {
+  CheckedPoint narrowest = co_await solve_narrowed(coordinator, std::move(start), relaxation::first_narrowing);
+  for (int narrowing = relaxation::first_narrowing + 1, failures = 0;
+       narrowest && narrowing <= relaxation::last_narrowing && failures < 2; ++narrowing) {
+    const CheckedPoint next = co_await solve_narrowed(coordinator, narrowest, narrowing);
+    narrowest = next ? next : narrowest;
+    failures = next ? 0 : failures + 1;
+  }
+  co_return narrowest;
+}
+
 }  // namespace
 
 bool rests_on_few_plants(const CheckedPoint& point) {
@@ -230,6 +270,12 @@ Task<Regained> search_for_voltage_control(Coordinator& coordinator, CheckedPoint
 Task<Candidate> regain_voltage_control(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {
   Regained regained = co_await search_for_voltage_control(coordinator, std::move(start), tolerance);
   co_return std::move(regained.root);
+}
+
+Task<Candidate> narrow_droops(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {
+  coordinator.set_budget(coordinator.exchanges() + continuation::search_exchanges);
+  CheckedPoint narrowest = co_await narrowest_state(coordinator, std::move(start));
+  co_return co_await root_near(coordinator, std::move(narrowest), tolerance);
 }
 
 Task<Candidate> relax(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {

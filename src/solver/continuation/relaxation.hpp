@@ -11,6 +11,11 @@ namespace tieline::solver {
 /// From the voltages of `start` to a root at a share of 1, which is not concluded.
 Task<Candidate> relax(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance);
 
+/// Where many small plants hold up a level together, each holds it only within a sliver of voltage, and between two of
+/// them Newton's step leads away. Their curve is a staircase of turns. So all droop about the middles of their ranges,
+/// which smooths the stairs, and then ever more narrowly. It has a budget of its own.
+Task<Candidate> narrow_droops(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance);
+
 struct Regained {
   Candidate root;
   /// With no root: every plant has been tried or, of few plants, all round the level that comes nearest to one.

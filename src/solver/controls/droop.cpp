@@ -101,6 +101,29 @@ void Droops::advance(const Network& network, std::span<const double> vm) {
   }
 }
 
+double Droops::band_pu(std::uint32_t narrowing) {
+  return first_droop_pu * std::exp2(-static_cast<double>(narrowing));
+}
+
+void Droops::narrow(const Network& network, std::span<const double> vm, std::uint32_t narrowing) {
+  is_at_rest_ = false;
+  for (Droop& droop : plants_) {
+    const Plant& plant = network.buses[droop.bus].plant;
+    if (const double range = plant.q_max - plant.q_min; range > 0) {
+      const double middle = range < widest_range_pu ? plant.q_min + range / 2 : within_limits(plant, 0);
+      const double gain = std::min(std::min(range, widest_range_pu) / band_pu(narrowing), highest_gain_pu);
+      // A plant that holds up its bus will narrow its error with its band, so it is judged by the band that it had.
+      const bool was_free = droop.gain > 0 && droop.reactive == middle;
+      const double made = middle + (was_free ? std::min(droop.gain, gain) : gain) * (plant.set_point - vm[droop.bus]);
+      const bool is_free = made == within_limits(plant, made);
+      const Mode limit = made > middle ? Mode::at_q_max : Mode::at_q_min;
+      droop.mode = is_free ? Mode::holding : limit;
+      droop.gain = is_free ? gain : 0;
+      droop.reactive = is_free ? middle : within_limits(plant, made);
+    }
+  }
+}
+
 // Behind a series capacitor a plant lowers its voltage by making more, and too long a step then leads the wrong way,
 // back to the limit that the plant has left. So each return shortens its next steps, and slows their growth.
 bool Droops::Droop::advance(Plant plant, double vm) {

@@ -12,6 +12,7 @@
 //
 // The gain is the step's length in time. Each plant has its own, so a tangle of a few does not slow the others.
 
+#include <cstdint>
 #include <span>
 #include <vector>
 
@@ -36,6 +37,9 @@ class Droops {
   [[nodiscard]] double gain_at(Node bus) const;
   /// Ends one step at these voltages, and begins the next.
   void advance(const Network& network, std::span<const double> vm);
+  /// In place of that, every plant droops about the middle of its range, and crosses it within `band_pu(narrowing)`.
+  void narrow(const Network& network, std::span<const double> vm, std::uint32_t narrowing);
+  [[nodiscard]] static double band_pu(std::uint32_t narrowing);
   /// In the last step no plant has reached or left a limit, and those between their limits were at their setpoints.
   [[nodiscard]] bool is_at_rest() const { return is_at_rest_; }
   /// Some plant is between its limits.
