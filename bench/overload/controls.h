@@ -12,6 +12,13 @@
 
 #define NS_PER_S 1000000000
 
+// In a preloaded function, for the one that it replaces.
+#define ORIGINAL(name)                 \
+  static __typeof__(name)* original;   \
+  if (!original) {                     \
+    original = dlsym(RTLD_NEXT, #name); \
+  }
+
 enum { client = 1, first_center = 2 };     // Hosts, as in the last two bytes of their addresses.
 enum { narrow_delay_ns = 55 * 1000 * 1000 };  // Each way.
 

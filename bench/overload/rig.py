@@ -76,12 +76,17 @@ class Rig(RemoteFederation):
         self.controls.change(self._slowdown(means), means.mbit_s, means.loss)
         self.network.slow_retransmissions(self.controls.slowdown)
 
+    def machine_of(self, replica: Replica) -> tuple[int, dict[str, str]]:
+        """Its threads, and what it needs in its environment."""
+        return 2, self._preloaded
+
     def _start(self, host: int, replica: Replica) -> None:
+        threads, preloaded = self.machine_of(replica)
         settings = self.folder / "centers" / replica.center / f"replica-{replica.replica}.toml"
-        settings.write_text(f"threads = 2\n{settings.read_text()}")
+        settings.write_text(f"threads = {threads}\n{settings.read_text()}")
         pinning = ["taskset", "--cpu-list", ",".join(map(str, self._cores))]
         command = [*self.network.entering(host), *pinning, str(self.program.path), "node", "--config", str(settings)]
-        environment = os.environ | self.controls.environment | self._preloaded
+        environment = os.environ | self.controls.environment | preloaded
         with settings.with_suffix(".log").open("wb") as log:
             replica.pid = subprocess.Popen(command, stdout=log, stderr=log, env=environment).pid
 

@@ -12,12 +12,6 @@
 
 #include "controls.h"
 
-#define ORIGINAL(name)                 \
-  static __typeof__(name)* original;   \
-  if (!original) {                     \
-    original = dlsym(RTLD_NEXT, #name); \
-  }
-
 static const struct Controls* controls(void) {
   static const struct Controls* mapped;
   return mapped ? mapped : (mapped = map_controls());
