@@ -38,7 +38,8 @@ class Machines(Rig):
         self.slowed = Means(share * arguments.slowdown, arguments.mbit_s)
         self.at_first = Means(share * min(arguments.slowdown, SLOWDOWN_AT_FIRST), arguments.mbit_s)
         program = Program(arguments.tieline.resolve())
-        super().__init__(program, arguments.study, centers, self.at_first, scratch, Layout(arguments.replicas))
+        layout = Layout(arguments.replicas, arguments.narrow_every, (f"--deadline={arguments.deadline}",))
+        super().__init__(program, arguments.study, centers, self.at_first, scratch, layout)
         self._library = compiled("own_machine.c", scratch, "-shared", "-fPIC")
         self.by_list = sorted(self.centers, key=self._list_bytes, reverse=True)
         self._cores_each = arguments.cores
@@ -96,6 +97,8 @@ def options() -> argparse.ArgumentParser:
     parser.add_argument("--replicas", type=positive, default=3, help="in each center (%(default)s)")
     parser.add_argument("--cores", type=positive, default=4, help="of each replica's machine (%(default)s)")
     parser.add_argument("--mbit-s", type=float, default=300, help="that a center's replicas share (%(default)s)")
+    parser.add_argument("--narrow-every", type=positive, default=0, help="so-many-th link: a tenth as fast, and 150 ms")
+    parser.add_argument("--deadline", type=float, default=30, help="of a snapshot, in seconds (%(default)s)")
     parser.add_argument("--strike", choices=STRIKES, help="each center's first replica, in the last snapshot")
     parser.add_argument("--strike-at", type=float, default=1, help="seconds into it (%(default)s)")
     parser.add_argument("--sample", type=int, default=2, help="outages to check in the last snapshot (%(default)s)")

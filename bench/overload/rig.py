@@ -38,6 +38,7 @@ class Layout:
     replicas: int = 3
     narrow_every: int = 0
     """Every so-many-th center has a tenth of the link, and is 150 ms away. All links are then capped each way."""
+    split_options: tuple[str, ...] = ()
 
 
 USUAL_LAYOUT = Layout()
@@ -60,7 +61,8 @@ class Rig(RemoteFederation):
         self.network = Network(centers, scratch, self.controls.environment)
         hosts, folder = scratch / "hosts", scratch / "federation"
         hosts.write_text("".join(f"{address(host)}\n" * layout.replicas for host in self.network.hosts))
-        program.succeed("split", study, folder, "--hosts", hosts, "--replicas", layout.replicas, "--base-port", 10000)
+        placed = ("--hosts", hosts, "--replicas", layout.replicas, "--base-port", 10000)
+        program.succeed("split", study, folder, *placed, *layout.split_options)
         super().__init__(folder)
         self.program = program
         self._preloaded = {"LD_PRELOAD": str(compiled("slow_clock.c", scratch, "-shared", "-fPIC"))}
