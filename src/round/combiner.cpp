@@ -109,7 +109,8 @@ void Combiner::conduct() {
         for (const auto& [center, offered] : offers) {
           outlines[center] = *offered.outline;
         }
-        return solver::conduct_base(std::move(outlines), settings.physics, cancellation, settings.precedence);
+        return solver::conduct_base(std::move(outlines), settings.physics, cancellation, settings.precedence,
+                                    solver::Occasion::live_snapshot);
       },
       [this, exchange = std::move(exchange)](auto driver) mutable {
         exchange.driver = std::move(driver);

@@ -122,8 +122,12 @@ class AreaSolver {
 /// Takes up a batch whose fast path has ended at a sibling. The outages that it has not `finished` are all hard ones.
 std::shared_ptr<SolveDriver> resume_batch(const OutageOwner& owner, std::size_t batch, const peer::Manifest& finished);
 
+/// A study's user chooses its inputs at will, so the areas are asked less in one.
+enum class Occasion : std::uint8_t { study, live_snapshot };
+
 /// The combiner's side of a base case. It needs no model.
 std::shared_ptr<SolveDriver> conduct_base(PerCenter<peer::Outline> outlines, Physics physics,
-                                          SharedCancellation cancellation = {}, std::vector<CenterId> precedence = {});
+                                          SharedCancellation cancellation = {}, std::vector<CenterId> precedence = {},
+                                          Occasion occasion = Occasion::study);
 
 }  // namespace tieline::solver

@@ -5,6 +5,7 @@
 
 #include "base/malformed.hpp"
 #include "round/base_summary.hpp"
+#include "solver/continuation/deficit.hpp"
 #include "solver/round_keys.hpp"
 #include "study/stand_in.hpp"
 
@@ -128,6 +129,7 @@ void StudiedArea::answer(const Duty& duty, const peer::Question& question, std::
   scope_.compute(
       question.batch().keys_size() > few_outages ? Urgency::background : Urgency::long_chain,
       [area = std::move(area), asked = duty.keep(question), id, is_stand_in = center_ != host_.self.center] {
+        require(!solver::bounds_an_export(*asked), "a study bounds no export");
         solver::Reply reply = area->answer(*asked, id);
         if (is_stand_in && std::is_same_v<Area, solver::AreaBase>) {
           open_survey_bounds(*asked, reply.answer);

@@ -92,6 +92,13 @@ TEST_F(Forged, ACloseEndOfTheSlackThatNobodyAskedFor) {
   EXPECT_THAT(findings(), ElementsAre(HasSubstr("PathAnswer.slack_range: more bits")));
 }
 
+TEST_F(Forged, ACloseBoundOnAnExport) {
+  ask().mutable_path()->set_export_bound_pu(-63.0 / 16);
+  EXPECT_THAT(findings(), ElementsAre());
+  ask().mutable_path()->set_export_bound_pu(-65.0 / 16);
+  EXPECT_THAT(findings(), ElementsAre(HasSubstr("PathQuestion.export_bound_pu: more bits")));
+}
+
 TEST_F(Forged, MarksInsideADigest) {
   peer::Scope varint;
   varint.set_whole_island(bus);

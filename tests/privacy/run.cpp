@@ -213,6 +213,11 @@ void TappedRun::split_and_lose_reference() {
   expect(peer::REASON_NONE);
 }
 
+void TappedRun::overload() {
+  submit_everywhere([](grid::Model&, grid::Snapshot& readings) { scale_loads(readings, 6); });
+  expect(peer::REASON_SHORTFALL);
+}
+
 void TappedRun::refuse() {
   submit_everywhere([](grid::Model& model, grid::Snapshot&) { model.grid.ties.front().base_kv *= 2; });
   expect(peer::REASON_TIE_DISAGREEMENT);

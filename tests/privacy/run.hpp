@@ -25,6 +25,8 @@ class TappedRun {
   void strain();
   /// Publishes with one center an island, with a tie to a dead bus, and with no reference bus.
   void split_and_lose_reference();
+  /// One center's loads are more than all units can make.
+  void overload();
   /// Provokes a refusal of every kind.
   void refuse();
   /// Publishes with a DC line's end dark. Then one center doubles the flows on its lines, which is refused.

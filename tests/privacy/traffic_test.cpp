@@ -83,6 +83,16 @@ TEST(Traffic, HoldsNoMarkThroughFaultsAndRefusals) {
   }
 }
 
+TEST(Traffic, HoldsNoMarkOfADeficit) {
+  const MarkedStudy study(buses);
+  TappedRun run(study, 1);
+  run.publish();
+  EXPECT_FALSE(run.audit().seen().contains("PathQuestion.export_bound_pu"));
+  run.overload();
+  EXPECT_THAT(run.audit().findings(), IsEmpty());
+  EXPECT_TRUE(run.audit().seen().contains("PathAnswer.exports_less"));
+}
+
 TEST(Traffic, HoldsNoMarkOfADeviceThatMoves) {
   MarkedStudy study(buses);
   study.add_names();

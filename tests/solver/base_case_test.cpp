@@ -161,9 +161,14 @@ TEST(ABaseCaseWithNoSolution, TakesLittleLongerThanItsLongestSearch) {
       }
     }
     const auto run = federation.solve(heavy);
-    // That load is well over the units' PMAX, and the lines carry all that they can make.
-    const bool runs_out_first = area == 2 && active > 1;
-    EXPECT_EQ(run->base().refusal(), runs_out_first ? peer::REASON_SHORTFALL : peer::REASON_DIVERGED);
+    double lack_mw = 0;
+    for (const grid::Bus& bus : grid.buses) {
+      lack_mw += (bus.area == area ? active : 1) * bus.pd_mw;
+    }
+    for (const grid::Generator& unit : grid.generators) {
+      lack_mw -= unit.pmax_mw;
+    }
+    EXPECT_EQ(run->base().refusal(), lack_mw > 0 ? peer::REASON_SHORTFALL : peer::REASON_DIVERGED);
     EXPECT_LE(run->base_case.exchanges, 70) << area << ' ' << active << ' ' << reactive;
   }
 }

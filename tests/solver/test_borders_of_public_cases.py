@@ -93,7 +93,6 @@ def test_a_busbar_fault_is_no_collapse_if_a_snapshot_without_that_busbar_is_publ
         promised(told[name] != "collapse", told)
 
 
-@open_bug("borders-get-a-solvable-snapshot-refused")
 def test_eight_centers_publish_the_trips_that_three_publish(program, tmp_path):
     def outcome_after(units, *cut):
         with running(program, tmp_path / f"{units[0]}-{len(cut)}", texas_with_narrow_ranges(), {}, *cut) as federation:
@@ -107,7 +106,7 @@ def test_eight_centers_publish_the_trips_that_three_publish(program, tmp_path):
     for units in (39, 213), (282, 385, 423, 476), (27, 87, 301, 309):
         assert outcome_after(units, "--areas", 3)["state"] == "published"
         outcome = outcome_after(units)
-        promised(outcome["state"] == "published", outcome)
+        assert outcome["state"] == "published", outcome
 
 
 def test_a_mild_base_case_takes_little_work_in_every_cut(program, tmp_path):

@@ -113,8 +113,8 @@ Solve::Solve(const PerCenter<std::vector<std::shared_ptr<const AreaSolver>>>& so
     }
   }
   std::vector<Task> none;
-  const Task task{
-      .driver = conduct_base(std::move(outlines), conditions.physics, conditions.cancellation, conditions.precedence)};
+  const Task task{.driver = conduct_base(std::move(outlines), conditions.physics, conditions.cancellation,
+                                         conditions.precedence, conditions.occasion)};
   base_ = drive(task, base_case, none).base.value();
   if (base_.refusal() == peer::REASON_NONE) {
     settle();

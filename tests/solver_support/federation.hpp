@@ -43,6 +43,7 @@ struct Conditions {
   std::set<CenterId> owners;
   /// May check each joined report, and drop rows from it.
   std::function<void(AreaReport&)> reduce_report;
+  Occasion occasion = Occasion::live_snapshot;
 };
 
 /// What one driver took.

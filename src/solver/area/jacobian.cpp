@@ -21,6 +21,7 @@ constexpr double moved_row_share = 6e-3;
 
 /// A row's step is this many bits below its median coupling: a sum or a mean would be ruled by parallel ties.
 constexpr int rounding_bits = 5;
+constexpr int fine_bits = 8;
 /// A difference is only compared with, and steers no step. Its rows keep their sums all the same.
 constexpr int rough_bits = 2;
 constexpr double unmoved_share = 0.01;
@@ -141,6 +142,10 @@ Matrix unpack(const peer::Jacobian& packed, int x_count, const Amend& amend) {
   return jacobian;
 }
 
+auto values_of(const peer::Jacobian& packed, int x_count) {
+  return [&packed, x_count](int row, int column) { return packed.values(row * (2 * x_count + 1) + column); };
+}
+
 /// In steps so many bits below the couplings that `like` gives for a row and a column.
 peer::Jacobian rounded(const peer::Jacobian& packed, int x_count, int bits, const auto& like) {
   constexpr int least_x_count = 16;  // Below it there is little to save.
@@ -219,8 +224,11 @@ peer::Jacobian pack(const Matrix& jacobian) {
 }
 
 peer::Jacobian rounded(const peer::Jacobian& packed, int x_count) {
-  const auto like = [&](int row, int column) { return packed.values(row * (2 * x_count + 1) + column); };
-  return rounded(packed, x_count, rounding_bits, like);
+  return rounded(packed, x_count, rounding_bits, values_of(packed, x_count));
+}
+
+peer::Jacobian finely_rounded(const peer::Jacobian& packed, int x_count) {
+  return rounded(packed, x_count, fine_bits, values_of(packed, x_count));
 }
 
 peer::Jacobian rough_difference(const Matrix& from, const Matrix& to) {

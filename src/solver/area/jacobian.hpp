@@ -21,6 +21,8 @@ void add_boundary_jacobian(const BorderedLu& factors, std::span<const int> ties,
 peer::Jacobian pack(const Matrix& jacobian);
 /// The same in about a third of the bytes. It only steers the iteration, so no result is less exact for it.
 peer::Jacobian rounded(const peer::Jacobian& packed, int x_count);
+/// To three more bits, with which a base case needs one step less of Newton's method as often as not.
+peer::Jacobian finely_rounded(const peer::Jacobian& packed, int x_count);
 /// A rounded Jacobian as its change from an `earlier` one of the same size, and back again to the bit.
 peer::Jacobian change_from(const peer::Jacobian& earlier, const peer::Jacobian& whole, int x_count);
 peer::Jacobian with_change(const peer::Jacobian& earlier, const peer::Jacobian& change, int x_count);

@@ -274,15 +274,14 @@ void step_along_curve(Interior& area, const peer::Move& move, Answer& answer) {
 /// just past a fold, and the driver tells by the whole determinant which kind it was.
 void follow_own_curve(Interior& area, const peer::Move& move, bool is_base_case, Answer& answer) {
   const std::span<const double> boundary = boundary_of(move);
-  const bool closely = move.stops_at_set_points() || !is_base_case;
+  const double oldest =
+      is_base_case ? continuation::answerer_refactor_distance : continuation::driver_refactor_distance;
   const auto line = std::make_shared<const GivenBoundary>(area.boundary(), boundary);
   const auto start = std::make_shared<const Linearisation>(Position{area, area.boundary(), 0, line});
   const Leg leg = trace(
       start, {.sign = start->sign,
               .longest_step = is_small(area.network()) ? continuation::small_networks_step : continuation::longest_step,
-              .refactor_distance = is_small(area.network()) ? 0
-                                                            : (closely ? continuation::driver_refactor_distance
-                                                                       : continuation::answerer_refactor_distance),
+              .refactor_distance = is_small(area.network()) ? 0 : oldest,
               .passes_switchbacks = is_base_case});
   if (leg.end == Leg::arrived) {
     area = leg.last->at.area.value();
@@ -366,7 +365,10 @@ Precision precision_for(const Interior& area, const peer::Move& move, bool is_ba
   if (move.wants_updates()) {
     return Precision::rough;
   }
-  return move.wants_rounded() || (is_base_case && !is_small(area.network())) ? Precision::close : Precision::exact;
+  if (is_base_case && !is_small(area.network())) {
+    return move.has_newton() || move.has_curve() ? Precision::close : Precision::fine;
+  }
+  return move.wants_rounded() ? Precision::close : Precision::exact;
 }
 
 template <typename List>

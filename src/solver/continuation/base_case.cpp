@@ -10,9 +10,10 @@
 #include "solver/continuation/loading.hpp"
 #include "solver/continuation/method.hpp"
 #include "solver/continuation/relaxation.hpp"
+#include "solver/continuation/suspects.hpp"
 #include "solver/continuation/switching.hpp"
 #include "solver/continuation/upper_branch.hpp"
-#include "solver/sort_unique.hpp"
+#include "solver/continuation/way_round_turns.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -43,27 +44,6 @@ double rank_as_base_case(const Candidate& candidate) {
 bool has_sunk_past_headroom(const Candidate& root) {
   constexpr double deepest_sag_pu = 0.25;
   return root.reason == peer::REASON_SHORTFALL && sag_of(root.point) > deepest_sag_pu;
-}
-
-/// The areas whose ties the snapshot moves most, against the state that the path starts from: in active power alone for
-/// a shortfall.
-std::vector<CenterId> most_changed(const Parties& parties, const CheckedPoint& start, bool is_shortfall) {
-  std::vector<double> changes;
-  for (const auto& area : start.others()) {
-    Complex sum;
-    for (int row = 0; row < area->answer.by_share_size(); row += 2) {
-      sum += Complex(area->answer.by_share(row), area->answer.by_share(row + 1));
-    }
-    changes.push_back(is_shortfall ? std::abs(sum.real()) : std::abs(sum));
-  }
-  const double least = changes.empty() ? 0 : continuation::giving_way_share * std::ranges::max(changes);
-  std::vector<CenterId> centers;
-  for (std::size_t party = 0; party < changes.size(); ++party) {
-    if (changes[party] >= least) {
-      centers.push_back(parties.others[party].center);
-    }
-  }
-  return centers;
 }
 
 bool shows_nose(const Candidate& end) {
@@ -151,6 +131,7 @@ class BaseCase {
     headroom,
     brief_textbook,
     textbook,
+    pivoting,
     regaining,
     loading
   };
@@ -235,6 +216,7 @@ class BaseCase {
     bool searches = false;
     bool has_ended = false;
     bool is_warm_under_way = false;
+    WayRoundTurns way_round(start, is_tangled_);
     const auto from_last_solution = [&](Channel& own) -> Task<bool> {
       while (!is_doubtful() || is_answer(best_) || !problem_.has_last_solution) {
         co_await own.pause();
@@ -246,8 +228,9 @@ class BaseCase {
     };
     const auto afresh = [&](Channel& own) -> Task<bool> {
       coordinator_ = coordinator_.on(own);
-      const Candidate direct = co_await follow_from(start);
+      const Candidate direct = co_await follow_from(start, false, way_round.watch());
       consider(direct);
+      way_round.note_end(best_.is_sound());
       has_failed_ = !best_.is_sound() && (has_few_ties() || !direct.folded.empty());
       searches = !is_settled() || (may_find_better() && sag_of(best_.point) > 0);
       if (searches) {
@@ -258,15 +241,20 @@ class BaseCase {
     };
     std::vector<std::function<Task<bool>(Channel&)>> jobs;
     for (const Stage stage : {given_curve, given_relaxation, no_load_curve, loaded_curve, flat_relaxation, twin,
-                              headroom, brief_textbook, textbook, regaining, loading}) {
+                              headroom, brief_textbook, textbook, pivoting, regaining, loading}) {
       jobs.emplace_back([this, stage](Channel& own) { return search_ahead(own, stage); });
     }
-    // The last may wait for the others, and must see their ends in the same turn.
-    jobs.insert(jobs.end(), {from_last_solution, afresh});
+    // `afresh` may wait for those before it, and must see their ends in the same turn. The last follows it as closely.
+    const auto round_turns = [&](Channel& own) { return way_round.seek(own, coordinator_, base_tolerance); };
+    jobs.insert(jobs.end(), {from_last_solution, afresh, round_turns});
     const std::function<bool(const bool&)> is_enough = [&](bool) {
-      return has_ended && (is_answer(best_) || must_restart() || !is_warm_under_way);
+      const bool is_waiting = is_warm_under_way || way_round.is_under_way();
+      return way_round.has_only_root() || (has_ended && (is_answer(best_) || must_restart() || !is_waiting));
     };
     co_await side_by_side<bool>(channel, std::move(jobs), is_enough);
+    if (const auto& found = way_round.found(); found && !is_answer(best_)) {
+      std::tie(coordinator_, best_) = *found;
+    }
     coordinator_ = coordinator_.on(channel);
     co_return searches;
   }
@@ -286,11 +274,13 @@ class BaseCase {
       case loaded_curve:
         return has_few_ties();
       case twin:
-        return has_few_ties() && coordinator_.lower_root() && !has_sought_twin_;
+        return (has_few_ties() || seems_to_need_last_resorts()) && coordinator_.lower_root() && !has_sought_twin_;
       case brief_textbook:
         return !is_tangled_ && (has_few_ties() || has_failed_);
       case textbook:
-        return is_tangled_ && (has_few_ties() || has_failed_);
+        return is_tangled_ ? has_few_ties() || has_failed_ : seems_to_need_last_resorts() && !is_hopeless_;
+      case pivoting:
+        return seems_to_need_last_resorts();
       case regaining:
         return has_few_ties() && coordinator_.has_lost_voltage_control();
       case loading:
@@ -298,6 +288,13 @@ class BaseCase {
       default:
         return true;
     }
+  }
+
+  /// With many ties: the usual searches have found no solution, and the curve from no load has ended, but not plainly.
+  [[nodiscard]] bool seems_to_need_last_resorts() const {
+    const Candidate* loaded = early_[no_load_curve].end_in_vain();
+    return !has_few_ties() && loaded != nullptr && !ends_steeply(*loaded) &&
+           early_[is_tangled_ ? flat_relaxation : brief_textbook].has_ended() && early_[given_relaxation].has_ended();
   }
 
   /// A scout makes the start that the stage will have in its turn, and searches from there.
@@ -308,6 +305,8 @@ class BaseCase {
     BaseCase scout(channel, problem_, {});
     scout.coordinator_ = coordinator_.apart(channel);
     scout.begun_ = begun_;
+    scout.halves_of_plants_ = halves_of_plants_;
+    scout.is_hopeless_ = is_hopeless_;
     const CheckedPoint start = co_await scout.begin_stage(stage);
     if (stage == twin) {
       scout.lower_ = lower_ = coordinator_.lower_root();
@@ -342,7 +341,7 @@ class BaseCase {
   Task<CheckedPoint> begin_stage(Stage stage) {
     if (stage != no_load_curve && stage != loaded_curve && stage != flat_relaxation && stage != loading) {
       origin_ = co_await begin_at(Start::MODEL);
-      if (stage != twin && stage != brief_textbook && stage != textbook) {
+      if (stage != twin && stage != brief_textbook && stage != textbook && stage != pivoting) {
         co_return origin_;
       }
     }
@@ -378,6 +377,8 @@ class BaseCase {
         coordinator_.set_budget(coordinator_.exchanges() +
                                 (stage == textbook ? continuation::base_fallback_exchanges : brief_textbook_exchanges));
         return solve_as_central_solver(coordinator_, std::move(start), base_tolerance, rank_as_base_case);
+      case pivoting:
+        return pivot(continuation::base_fallback_exchanges);
       case regaining:
         return regain_voltage_control(coordinator_, std::move(start), base_tolerance);
       case loading:
@@ -439,6 +440,9 @@ class BaseCase {
       const CheckedPoint start = co_await begin_at(Start::MODEL);
       const Candidate end = co_await in_turn(headroom, start);
       has_run_out_ = end.reason == peer::REASON_SHORTFALL;
+      if (end.reason == peer::REASON_COLLAPSE) {
+        has_run_out_ = co_await lacks_power_without_losses();
+      }
     }
     if (is_overwhelmed_ && !has_met_a_solution() && !must_restart()) {
       give_up_hope();
@@ -449,10 +453,13 @@ class BaseCase {
       co_await solve_as_textbook(pivots);
     }
     if (pivots && !is_settled()) {
-      co_await fall_back(
-          std::max(continuation::lockstep_exchanges - coordinator_.exchanges(), continuation::base_fallback_exchanges));
+      const int left = continuation::lockstep_exchanges - coordinator_.exchanges();
+      Task<Candidate> search = left > continuation::base_fallback_exchanges && !early_[pivoting].has_begun()
+                                   ? pivot(left)
+                                   : in_turn(pivoting, {}, !loaded_ && has_usual_plain_start());
+      consider(co_await std::move(search));
     } else if (is_settled() && may_find_better() && sag_of(best_.point) > 0) {
-      co_await fall_back(continuation::brief_search_exchanges);
+      consider(co_await pivot(continuation::brief_search_exchanges));
     }
     co_await seek_upper_twin();
     if (!best_.is_sound() && coordinator_.has_lost_voltage_control()) {
@@ -464,6 +471,15 @@ class BaseCase {
       consider(co_await in_turn(loading, unloaded), Standing::implausible);
     }
     co_return true;
+  }
+
+  Task<bool> lacks_power_without_losses() {
+    const CheckedPoint unloaded = co_await begin_at_no_load();
+    if (!unloaded) {
+      co_return false;
+    }
+    const CheckedPoint flat = co_await begin_once(Origin::flat, unloaded->at, true);
+    co_return co_await schedules_pass_headroom(coordinator_, flat);
   }
 
   /// Once, as soon as any search has met a lower root.
@@ -522,11 +538,11 @@ class BaseCase {
   }
 
   /// A start from which the curve leads far is no guide, unless it `is_trusted`.
-  Task<Candidate> follow_from(CheckedPoint start, bool is_trusted = false) {
+  Task<Candidate> follow_from(CheckedPoint start, bool is_trusted = false, PointWatch watch = {}) {
     if (!start || (!is_trusted && !(start->length_of(1 - start->at.parameter) < continuation::farthest_start))) {
       co_return Candidate{};
     }
-    Candidate candidate = co_await follow_curve(coordinator_, std::move(start), base_tolerance);
+    Candidate candidate = co_await follow_curve(coordinator_, std::move(start), base_tolerance, std::move(watch));
     co_return co_await with_standing(coordinator_, std::move(candidate));
   }
 
@@ -611,7 +627,7 @@ class BaseCase {
   /// It is the one that a scout has.
   [[nodiscard]] bool has_usual_plain_start() const { return flat_ || !origin_.any(&Answer::implausible); }
 
-  Task<bool> fall_back(int exchanges) {
+  Task<Candidate> pivot(int exchanges) {
     coordinator_.set_budget(coordinator_.exchanges() + exchanges);
     if (!has_few_ties()) {
       coordinator_.limit_search(is_hopeless_ ? hopeless_extent : fallback_extent);
@@ -627,9 +643,9 @@ class BaseCase {
                           .rank = rank_as_base_case,
                           .drawing_exchanges = continuation::drawing_exchanges,
                           .tries_flat_start = true};
-      consider(co_await switch_between_solves(coordinator_, search));
+      co_return co_await switch_between_solves(coordinator_, search);
     }
-    co_return true;
+    co_return Candidate{};
   }
 
   /// Where the curve from no load has collapsed and no limit can hide a state, Newton's method only wanders for longer.
@@ -651,17 +667,7 @@ class BaseCase {
 
   [[nodiscard]] Candidate refusal() const {
     const bool ran_out = best_.reason == peer::REASON_SHORTFALL || (has_run_out_ && !has_met_a_solution());
-    Candidate candidate{ran_out ? peer::REASON_SHORTFALL : peer::REASON_DIVERGED};
-    if (origin_) {
-      candidate.suspects = most_changed(*problem_.parties, origin_, ran_out);
-    }
-    if (!ran_out && !folded_.empty()) {
-      // An area may also fold because its neighbour drags it down, so those whose own data moved come first.
-      std::erase_if(candidate.suspects, [this](CenterId center) { return std::ranges::count(folded_, center) == 0; });
-      candidate.suspects = candidate.suspects.empty() ? folded_ : candidate.suspects;
-      sort_unique(candidate.suspects);
-    }
-    return candidate;
+    return refusal_at(*problem_.parties, origin_, ran_out, folded_);
   }
 
   const IslandProblem& problem_;

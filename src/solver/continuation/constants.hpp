@@ -95,8 +95,9 @@ inline constexpr int free_switching_exchanges = 4;
 /// A smaller error in the units' response to the slack is left to the next step's corrector.
 inline constexpr double negligible_generation_pu = 1e-4;
 
-/// An area that answers a base case keeps its factors until the state is this far from where they were taken.
-inline constexpr double answerer_refactor_distance = 0.02;
+/// An area that answers a base case keeps its factors until the state is this far from where they were taken. Older
+/// ones slow Newton's method by an exchange, which takes longer than to renew them.
+inline constexpr double answerer_refactor_distance = 1e-4;
 /// An answering area of a large island that moves less than this follows no curve.
 inline constexpr double short_move = 0.03;
 /// Kept factors must shrink the corrector to this part with each step.

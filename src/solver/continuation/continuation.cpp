@@ -15,8 +15,12 @@ using Answer = peer::PathAnswer;
 
 class Continuation {
  public:
-  Continuation(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance)
-      : coordinator_(&coordinator), tolerance_(tolerance), sign_(start->sign), here_(std::move(start)) {
+  Continuation(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance, PointWatch watch)
+      : coordinator_(&coordinator),
+        tolerance_(tolerance),
+        watch_(std::move(watch)),
+        sign_(start->sign),
+        here_(std::move(start)) {
     if (here_->at.parameter < 1) {
       held_ = here_;
     }
@@ -169,6 +173,9 @@ class Continuation {
     if (!checked) {
       return back_off(share);
     }
+    if (watch_) {
+      watch_(checked);
+    }
     is_repeated_ = std::ranges::any_of(distances_, [&](double each) {
       return std::abs(each / checked->distance - 1) < continuation::same_distance_share;
     });
@@ -313,6 +320,7 @@ class Continuation {
   Coordinator* coordinator_;
   const int first_exchange_ = coordinator_->exchanges();
   Tolerance tolerance_;
+  PointWatch watch_;
   int sign_;
   CheckedPoint here_;  ///< The newest point that is not past a nose.
   CurvePoint previous_;
@@ -342,8 +350,8 @@ Candidate candidate_at_root(CheckedPoint point) {
   return {point.any(&Answer::overdrawn) ? peer::REASON_SHORTFALL : peer::REASON_NONE, std::move(point)};
 }
 
-Task<Candidate> follow_curve(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance) {
-  Continuation continuation(coordinator, std::move(start), tolerance);
+Task<Candidate> follow_curve(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance, PointWatch watch) {
+  Continuation continuation(coordinator, std::move(start), tolerance, std::move(watch));
   co_return co_await continuation.run();
 }
 

@@ -31,10 +31,12 @@ struct Candidate {
   [[nodiscard]] bool is_sound() const { return standing == Standing::sound; }
 };
 
+using PointWatch = std::function<void(const CheckedPoint&)>;
+
 /// At a point that meets the tolerance.
 Candidate candidate_at_root(CheckedPoint point);
 
-/// The curve goes forward from `start`, which is on it or, at a share of 1, near it.
-Task<Candidate> follow_curve(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance);
+/// The curve goes forward from `start`, which is on it or, at a share of 1, near it. `watch` sees each point checked.
+Task<Candidate> follow_curve(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance, PointWatch watch = {});
 
 }  // namespace tieline::solver

@@ -97,8 +97,8 @@ void record(const peer::Answer& given, std::span<const int> x_nodes, Equivalent&
 /// Newton's step to `position` is so short that a base case will almost surely be solved there. The test of its branch
 /// then shares that exchange.
 bool is_last_step(const Parties& parties, const Position& position) {
-  // A wrong guess sends the blends twice, which with few ties takes less than a round trip.
-  const double longest_step = parties.x_count > continuation::small_network_ties ? 1e-6 : 1e-4;
+  // A wrong guess sends the blends twice, which takes less than a round trip.
+  constexpr double longest_step = 1e-4;
   const EquivalentList& areas = equivalents_at(position).areas();
   for (std::size_t party = 0; party < areas.size(); ++party) {
     const std::vector<double> boundary = part_of(position.boundary, parties.others[party].x_nodes);
@@ -373,8 +373,7 @@ void Coordinator::take_up(const CheckedPoint& start, const SlackRange& range, in
 
 Task<CheckedPoint> Coordinator::check(Position position) {
   const bool concludes = position.parameter == 1;
-  const bool tests_branch =
-      concludes && concludes_on_the_way_ && outage_ == OutageKey{} && is_last_step(*parties_, position);
+  const bool tests_branch = concludes && outage_ == OutageKey{} && is_last_step(*parties_, position);
   return ask(std::move(position),
              {.move = plain_move(),
               .concludes = concludes,

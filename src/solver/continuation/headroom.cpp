@@ -11,9 +11,6 @@ namespace {
 
 /// The state lies this part of its share past the end of the headroom, so that no rounding hides the excess.
 constexpr double overshoot = 1e-3;
-/// Schedules that leave so many times the units' PMAX to be made up are a mistake of units, and not a shortfall. Unlike
-/// what a curve in long steps shows of the network, that figure is the same in every cut.
-constexpr double absurd_slack = 10;
 
 double slack_in(std::span<const double> boundary) {
   return boundary.rbegin()[1];
@@ -85,8 +82,18 @@ Task<Candidate> carry_through_switching(Coordinator& coordinator, CheckedPoint h
 
 }  // namespace
 
+bool has_absurd_schedules(const CheckedPoint& start) {
+  return std::abs(slack_in(start->boundary_step(1))) > absurd_slack;
+}
+
+Task<bool> schedules_pass_headroom(Coordinator& coordinator, CheckedPoint start) {
+  coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
+  const std::optional<double> end = co_await share_at_end_of_headroom(coordinator, std::move(start));
+  co_return end && *end < 1;
+}
+
 Task<Candidate> exhaust_headroom(Coordinator& coordinator, CheckedPoint start) {
-  if (!start || std::abs(slack_in(start->boundary_step(1))) > absurd_slack) {
+  if (!start || has_absurd_schedules(start)) {
     co_return Candidate{};
   }
   coordinator.set_budget(coordinator.exchanges() + continuation::brief_search_exchanges);
@@ -106,7 +113,7 @@ Task<Candidate> exhaust_headroom(Coordinator& coordinator, CheckedPoint start) {
   const std::function<bool(const Candidate&)> is_enough = is_short;
   const std::vector<Candidate> states = co_await in_parallel(coordinator, std::move(jobs), is_enough);
   const auto state = std::ranges::find_if(states, is_short);
-  co_return state == states.end() ? Candidate{} : *state;
+  co_return state == states.end() ? Candidate{peer::REASON_COLLAPSE} : *state;
 }
 
 }  // namespace tieline::solver

@@ -8,6 +8,7 @@
 #include "base/malformed.hpp"
 #include "solver/area/starts.hpp"
 #include "solver/codec/path_code.hpp"
+#include "solver/continuation/deficit.hpp"
 #include "solver/continuation/method.hpp"
 
 namespace tieline::solver {
@@ -41,12 +42,13 @@ class TiedIsland {
     }
   }
 
-  Task<peer::BaseResult> solve(Channel& channel, SharedCancellation cancellation) {
+  Task<peer::BaseResult> solve(Channel& channel, SharedCancellation cancellation, Occasion occasion) {
     IslandProblem problem{.parties = parties_, .start = [this](Start::Kind kind) { return start(kind); }};
     problem.has_last_solution = midpoint_voltages(Start::LAST_SOLUTION) != midpoint_voltages(Start::MODEL);
     problem.prepare_no_load = [this](Channel& own) { return learn_no_load_angles(own); };
     problem.handover.cancellation = std::move(cancellation);
-    const Candidate candidate = co_await solve_base_case(channel, problem);
+    const auto search = occasion == Occasion::live_snapshot ? solve_or_prove_deficit : solve_base_case;
+    const Candidate candidate = co_await search(channel, problem);
     peer::BaseResult result;
     result.set_refusal(candidate.reason);
     for (const CenterId center : candidate.suspects) {
@@ -200,10 +202,10 @@ class TiedIsland {
 }  // namespace
 
 Task<peer::BaseResult> solve_island_base(Channel& channel, const PerCenter<peer::Outline>& outlines,
-                                         const Island& island, SharedCancellation cancellation) {
+                                         const Island& island, SharedCancellation cancellation, Occasion occasion) {
   if (!island.live_ties.empty()) {
     TiedIsland base(outlines, island);
-    co_return co_await base.solve(channel, std::move(cancellation));
+    co_return co_await base.solve(channel, std::move(cancellation), occasion);
   }
   const PerCenter<peer::Answer> answers = co_await leave_to_one_area(channel, island.scopes, {});
   peer::BaseResult result;

@@ -9,6 +9,7 @@ namespace tieline::solver {
 ///
 /// The result is a refusal, or has the answers, the rotation, and the flows and mismatches of the live ties.
 Task<peer::BaseResult> solve_island_base(Channel& channel, const PerCenter<peer::Outline>& outlines,
-                                         const Island& island, SharedCancellation cancellation = {});
+                                         const Island& island, SharedCancellation cancellation = {},
+                                         Occasion occasion = Occasion::study);
 
 }  // namespace tieline::solver

@@ -314,13 +314,15 @@ std::shared_ptr<const KnownJacobian> tell_jacobian(const ReducedArea& area, std:
   answer.clear_update();
   Matrix jacobian = area.jacobian();
   const int x_count = jacobian.rows() / 2;
-  if (known && x_count >= continuation::fewest_x_nodes_to_keep && precision == Precision::close &&
-      !has_moved(known->exact, jacobian)) {
+  const bool is_rounded = precision == Precision::close || precision == Precision::fine;
+  if (known && x_count >= continuation::fewest_x_nodes_to_keep && is_rounded && !has_moved(known->exact, jacobian)) {
     return known;
   }
-  const peer::Jacobian packed = pack(jacobian);
-  return std::make_shared<const KnownJacobian>(
-      std::move(jacobian), precision == Precision::exact ? packed : rounded(packed, x_count), *factors);
+  peer::Jacobian sent = pack(jacobian);
+  if (precision != Precision::exact) {
+    sent = precision == Precision::fine ? finely_rounded(sent, x_count) : rounded(sent, x_count);
+  }
+  return std::make_shared<const KnownJacobian>(std::move(jacobian), std::move(sent), *factors);
 }
 
 }  // namespace tieline::solver

@@ -24,6 +24,7 @@ LowRank unpack(const peer::JacobianUpdate& update, int size);
 enum class Precision : std::uint8_t {
   rough,  ///< An update will do.
   close,  ///< Whole and rounded, once it has moved.
+  fine,   ///< The same, to more bits.
   exact   ///< Whole.
 };
 

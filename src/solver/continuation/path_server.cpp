@@ -3,6 +3,7 @@
 #include "base/malformed.hpp"
 #include "solver/area/opposed_plants.hpp"
 #include "solver/codec/path_code.hpp"
+#include "solver/continuation/deficit.hpp"
 #include "solver/continuation/hard_outage.hpp"
 #include "solver/continuation/link.hpp"
 #include "solver/continuation/tracer.hpp"
@@ -16,6 +17,10 @@ Reply PathServer::answer(const peer::PathQuestion& question, AnswerId id) const 
     const PathCache::Point point = reach(question);
     require(point != nullptr, "a question about the slack's range has its whole path");
     *reply.answer.mutable_path()->mutable_slack_range() = told_slack_range(point->area.network(), question.slack_end());
+  } else if (question.has_export_bound_pu()) {
+    require(question.outage() == 0, "only a base case bounds an export");
+    const Interior area = start_(question.scope(), question.start()).area;
+    reply.answer.mutable_path()->set_exports_less(must_export_less(area.network(), question.export_bound_pu()));
   } else if (question.scope().has_whole_island()) {
     reply = solve_alone(question);
   } else if (question.has_link()) {
@@ -77,6 +82,10 @@ void PathServer::tell_branch(const PathPoint& point, const peer::PathQuestion& q
                              peer::PathAnswer& answer) const {
   const Interior& area = point.area;
   const bool is_base_case = question.outage() == 0;
+  if (is_base_case && question.tests_briefly()) {
+    answer.MergeFrom(brief_test_of_root(point));
+    return;
+  }
   const auto test = [&](peer::PathAnswer& told) {
     question.tests_briefly() ? test_branch_briefly(area, point.jacobian->sent, is_base_case, told)
                              : test_branch(area, is_base_case, told);
@@ -97,6 +106,23 @@ void PathServer::tell_branch(const PathPoint& point, const peer::PathQuestion& q
   } else {
     answer.MergeFrom(kept.told);
   }
+}
+
+// The driver asks with the step that it expects to be the last. If another follows, it moves the matrices by far less
+// than they are rounded, and the test takes longer than an exchange.
+peer::PathAnswer PathServer::brief_test_of_root(const PathPoint& point) const {
+  const Interior& area = point.area;
+  if (const auto last = tested_root_.load(); last && last->point.jacobian == point.jacobian) {
+    const Interior& before = last->point.area;
+    if (&before.network() == &area.network() && before.state().modes == area.state().modes &&
+        area.is_within(continuation::last_interior_step, before.state())) {
+      return last->told;
+    }
+  }
+  peer::PathAnswer told;
+  test_branch_briefly(area, point.jacobian->sent, true, told);
+  tested_root_ = std::make_shared<const TestedRoot>(point, told);
+  return told;
 }
 
 peer::PathAnswer PathServer::answer_about_link(const peer::PathQuestion& question) const {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
+#include <memory>
 
 #include "solver/continuation/path_cache.hpp"
 #include "solver/solver.hpp"
@@ -26,10 +28,16 @@ class PathServer {
     std::uint64_t known_jacobian = 0;
   };
 
+  struct TestedRoot {
+    PathPoint point;
+    peer::PathAnswer told;
+  };
+
   /// Null if the replica does not know the move that `path` continues.
   [[nodiscard]] PathCache::Point reach(const peer::PathQuestion& path) const;
   [[nodiscard]] bool has_opposed_plants(const Interior& start) const;
   void tell_branch(const PathPoint& point, const peer::PathQuestion& question, peer::PathAnswer& answer) const;
+  [[nodiscard]] peer::PathAnswer brief_test_of_root(const PathPoint& point) const;
   [[nodiscard]] peer::PathAnswer answer_about_link(const peer::PathQuestion& question) const;
   [[nodiscard]] peer::PathAnswer answer_about_reactances(const peer::PathQuestion& question) const;
   [[nodiscard]] Reply solve_alone(const peer::PathQuestion& question) const;
@@ -37,6 +45,7 @@ class PathServer {
   Start start_;
   Conclude conclude_;
   mutable PathCache cache_;
+  mutable std::atomic<std::shared_ptr<const TestedRoot>> tested_root_;  ///< The last, in a base case.
   /// The whole and the brief one, at the start of every outage that leaves this area alone.
   mutable std::array<BaseTest, 2> base_tests_;
   WeakBusesOnce base_weak_;  ///< Likewise, as is the last.

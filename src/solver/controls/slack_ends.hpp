@@ -24,6 +24,7 @@ class SlackEnds {
   /// threads may call these two.
   void note(const SlackRange& range, double slack);
   [[nodiscard]] bool must_restart() const { return std::atomic_ref(must_restart_); }
+  [[nodiscard]] bool wants_most() const { return wants_most_; }
   /// Gives false if it need not.
   bool restart() { return std::exchange(must_restart_, false); }
   /// Those ends of a coarse range that the areas must be asked for.

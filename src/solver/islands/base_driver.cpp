@@ -48,11 +48,12 @@ void name_rivals(const Survey::UnitBounds& largest_units, Island& island) {
 class BaseDriver final : public ScriptedDriver {
  public:
   BaseDriver(PerCenter<peer::Outline> outlines, Physics physics, SharedCancellation cancellation,
-             std::vector<CenterId> precedence)
+             std::vector<CenterId> precedence, Occasion occasion)
       : outlines_(std::move(outlines)),
         physics_(physics),
         cancellation_(std::move(cancellation)),
         precedence_(std::move(precedence)),
+        occasion_(occasion),
         ties_(match_halves(outlines_)),
         parts_(parts_of(outlines_, ties_.dead)) {
     for (const auto& [center, outline] : outlines_) {
@@ -90,12 +91,13 @@ class BaseDriver final : public ScriptedDriver {
       co_return step;
     }
     std::vector<std::function<Task<peer::BaseResult>(Channel&)>> jobs;
-    jobs.reserve(energised_.size() + 2);
+    jobs.reserve(energised_.size() + 3);
     for (const Part& part : energised_) {
       jobs.emplace_back([this, &part](Channel& own) { return solve_tied(own, part); });
     }
     jobs.emplace_back([this](Channel& own) { return ask_untied(own); });
     jobs.emplace_back([this](Channel& own) { return refuse_resonance(own); });
+    jobs.emplace_back([this](Channel& own) { return find_main_island(own); });
     const QuestionLabel name_island = [&](std::size_t job, CenterId center, peer::Question& question) {
       state_terms(question);
       if (question.has_path()) {
@@ -106,6 +108,7 @@ class BaseDriver final : public ScriptedDriver {
       }
     };
     auto outcomes = co_await side_by_side<peer::BaseResult>(channel, std::move(jobs), nullptr, name_island);
+    outcomes.pop_back();
     if (outcomes.back()->refusal() != peer::REASON_NONE) {
       step.base = std::move(outcomes.back());
       co_return step;
@@ -124,20 +127,16 @@ class BaseDriver final : public ScriptedDriver {
     add_untied(result);
     add_dark(result);
 
-    // Loads are compared only if it matters which island is the main one.
-    const auto failures = std::ranges::count_if(
-        outcomes_, [](const peer::BaseResult& outcome) { return outcome.refusal() != peer::REASON_NONE; });
     if (outcomes_.empty()) {
       step.base.emplace().set_refusal(peer::REASON_SHORTFALL);
       co_return step;
     }
-    if (failures > 0) {
-      const std::size_t main = co_await main_island(channel);
-      if (outcomes_[main].refusal() != peer::REASON_NONE) {
-        result = outcomes_[main];
+    if (has_failure_) {
+      if (const peer::BaseResult& main = outcomes_.at(main_.value()); main.refusal() != peer::REASON_NONE) {
+        result = main;
       } else if (has_reached(cancellation_, CancellationLevel::ends_last_resorts)) {
         // An island is published as having no solution only after the whole search.
-        BaseDriver unhurried(outlines_, physics_, {}, precedence_);
+        BaseDriver unhurried(outlines_, physics_, {}, precedence_, occasion_);
         co_return co_await unhurried.script(channel);
       }
     }
@@ -166,18 +165,20 @@ class BaseDriver final : public ScriptedDriver {
     *message.mutable_dark_ties() = dark_ties_;
   }
 
-  /// The terms say which outsiders run, whose power is no load.
-  Task<std::size_t> main_island(Channel& channel) {
-    std::vector<std::function<Task<std::size_t>(Channel&)>> job;
-    job.emplace_back([this](Channel& own) { return survey_loads(own); });
-    const QuestionLabel label = [this](std::size_t, CenterId, peer::Question& question) { state_terms(question); };
-    const auto found = co_await side_by_side<std::size_t>(channel, std::move(job), nullptr, label);
-    co_return found.front().value();
-  }
-
-  Task<std::size_t> survey_loads(Channel& channel) {
+  /// Loads are compared only if it matters which island is the main one, but then beside the solves that go on.
+  Task<peer::BaseResult> find_main_island(Channel& channel) {
+    while (!has_failure_ || !knows_untied_) {
+      co_await channel.pause();
+    }
+    std::vector<Part> islands = energised_;
+    for (const auto& [center, answer] : untied_) {
+      for (const peer::UntiedAnswer::Verdict& verdict : answer.verdicts()) {
+        islands.push_back({.pieces = {{center, {verdict.piece()}}}, .has_unit = true});
+      }
+    }
     Survey survey(channel, precedence_);
-    co_return co_await main_part(survey, energised_);
+    main_ = co_await main_part(survey, islands);
+    co_return peer::BaseResult();
   }
 
   [[nodiscard]] peer::BaseResult disagreement() const {
@@ -234,7 +235,9 @@ class BaseDriver final : public ScriptedDriver {
         }
       }
     }
-    co_return co_await solve_island_base(channel, outlines_, island, cancellation_);
+    peer::BaseResult result = co_await solve_island_base(channel, outlines_, island, cancellation_, occasion_);
+    has_failure_ = has_failure_ || result.refusal() != peer::REASON_NONE;
+    co_return result;
   }
 
   /// The result has only the answers.
@@ -258,8 +261,12 @@ class BaseDriver final : public ScriptedDriver {
       for (const auto& [center, answer] : *channel.answers) {
         (*result.mutable_answers())[raw(center)] = answer.id();
         untied_[center] = answer.untied();
+        has_failure_ = has_failure_ || std::ranges::any_of(answer.untied().verdicts(), [](const auto& verdict) {
+                         return verdict.no_solution() != peer::REASON_NONE;
+                       });
       }
     }
+    knows_untied_ = true;
     co_return result;
   }
 
@@ -291,7 +298,6 @@ class BaseDriver final : public ScriptedDriver {
   void add_untied(peer::BaseResult& result) {
     for (const auto& [center, answer] : untied_) {
       for (const peer::UntiedAnswer::Verdict& verdict : answer.verdicts()) {
-        energised_.push_back({.pieces = {{center, {verdict.piece()}}}, .has_unit = true});
         peer::BaseResult& outcome = outcomes_.emplace_back();
         outcome.set_refusal(verdict.no_solution());
         outcome.add_suspect_centers(raw(center));
@@ -326,6 +332,7 @@ class BaseDriver final : public ScriptedDriver {
   Physics physics_;
   SharedCancellation cancellation_;
   std::vector<CenterId> precedence_;
+  Occasion occasion_;
   std::uint32_t base_decades_ = UINT32_MAX;
   bool forget_ = false;
   IdleUnits idle_units_;
@@ -335,16 +342,22 @@ class BaseDriver final : public ScriptedDriver {
   TieList ties_;
   std::vector<Part> parts_;
   DcLineList dc_lines_;
-  std::vector<Part> energised_;  ///< Those with a tie, and later the untied ones that may be the main island.
-  std::vector<peer::BaseResult> outcomes_;  ///< Of each of them.
+  std::vector<Part> energised_;  ///< Those with a tie.
+  std::vector<peer::BaseResult>
+      outcomes_;  ///< Of each of them, and then of the untied ones that may be the main island.
   PerCenter<peer::UntiedAnswer> untied_;
+  bool knows_untied_ = false;
+  bool has_failure_ = false;         ///< Some island has no solution.
+  std::optional<std::size_t> main_;  ///< A position in `outcomes_`.
 };
 
 }  // namespace
 
 std::shared_ptr<SolveDriver> conduct_base(PerCenter<peer::Outline> outlines, Physics physics,
-                                          SharedCancellation cancellation, std::vector<CenterId> precedence) {
-  return std::make_shared<BaseDriver>(std::move(outlines), physics, std::move(cancellation), std::move(precedence));
+                                          SharedCancellation cancellation, std::vector<CenterId> precedence,
+                                          Occasion occasion) {
+  return std::make_shared<BaseDriver>(std::move(outlines), physics, std::move(cancellation), std::move(precedence),
+                                      occasion);
 }
 
 }  // namespace tieline::solver

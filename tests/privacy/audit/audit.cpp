@@ -184,6 +184,9 @@ void Audit::inspect_question(const peer::Question& question) {
   } else if (question.has_path()) {
     inspect_moves(question.path().link().from());
     inspect_moves(question.path());
+    int exponent = 0;
+    const double steps = std::ldexp(std::frexp(question.path().export_bound_pu(), &exponent), 6);
+    expect(steps == std::floor(steps), "PathQuestion.export_bound_pu", too_exact);
   }
 }
 
