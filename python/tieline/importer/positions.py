@@ -18,6 +18,6 @@ def present_positions(model: Model, names: Any, stated: Any, solved: Any, regula
     low, high = (np.asarray(end, float) for end in ends)
     has_moved = differs & np.asarray(regulates, bool) & (nearest >= low) & (nearest <= high)
     model.remarks += listed("devices that the file's power flow has moved, taken as solved", names[has_moved])
-    what = "devices that cannot have moved to their solved position, taken at the stated one"
+    what = "devices whose solved position is left over from another state, taken at the stated one"
     model.remarks += listed(what, names[differs & ~has_moved])
     return np.where(has_moved, nearest, stated)

@@ -16,7 +16,7 @@ from tieline.importer.powsybl.boundaries import add_boundary_lines
 from tieline.importer.powsybl.details import Details
 from tieline.importer.powsybl.limits import add_limits
 from tieline.importer.powsybl.nodes import Nodes
-from tieline.importer.powsybl.tables import names_of
+from tieline.importer.powsybl.tables import is_current, names_of
 from tieline.importer.refusal import listed
 
 
@@ -79,9 +79,9 @@ class Branches:
         ends = ends[ends.element.isin(taps.index)]
         branch = ends.set_index(["element", "side"]).branch.reindex(keys(taps)).to_numpy(int)
         names = self._model["branch"].name.to_numpy()[branch] + f" {what}"
-        positions = present_positions(
-            self._model, names, taps.tap, taps.solved_tap_position, taps.regulating, (taps.low_tap, taps.high_tap)
-        )
+        solved, ends_of_steps = taps.solved_tap_position, (taps.low_tap, taps.high_tap)
+        may_have_moved = taps.regulating & is_current(self._network, solved)
+        positions = present_positions(self._model, names, taps.tap, solved, may_have_moved, ends_of_steps)
         rows = self._model.add("tap", name=names, branch=branch, position=positions.astype(int), **control)
         self._model.add("tap_step", tap=rows[keys(taps).get_indexer(keys(steps))], **dict(tap_steps(steps).items()))
 

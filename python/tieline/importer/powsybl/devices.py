@@ -24,7 +24,7 @@ from tieline.importer.model import BASE_MVA, NONE, Model
 from tieline.importer.positions import present_positions
 from tieline.importer.powsybl.details import Details
 from tieline.importer.powsybl.nodes import Nodes
-from tieline.importer.powsybl.tables import bounded, is_remote, names_of
+from tieline.importer.powsybl.tables import bounded, is_current, is_remote, names_of
 from tieline.importer.refusal import listed, refuse
 
 
@@ -61,7 +61,8 @@ class Devices:
         watched = self._nodes.watched(shunts.regulated_element_id, shunts.regulating_bus_id)
         regulates = shunts.regulating.to_numpy(bool) & (watched != NONE)
         stated, solved, ends = shunts.section_count, shunts.solved_section_count, (0, shunts.max_section_count)
-        positions = present_positions(self._model, names, stated, solved, shunts.regulating, ends)
+        may_have_moved = shunts.regulating & is_current(self._network, solved)
+        positions = present_positions(self._model, names, stated, solved, may_have_moved, ends)
         half_band = shunts.target_deadband.fillna(0) / 2
         rows = self._model.add(
             "shunt",

@@ -8,6 +8,7 @@ import numpy as np
 import pandas as pd
 from pypowsybl.network import Network
 
+SAME_LOAD = 1e-3
 TERMINAL = "voltage_level{0}_id node{0} bus_breaker_bus{0}_id bus{0}_id connected{0}"
 WINDING = "r{0} x{0} g{0} b{0} rated_u{0}"
 REGULATION = "target_v target_q regulating regulation_mode regulated_element_id regulated_bus_id"
@@ -63,3 +64,11 @@ def is_remote(table: pd.DataFrame) -> Any:
 def bounded(values: Any) -> Any:
     """PowSyBl writes the largest number for no limit."""
     return np.where(np.abs(values) < 1e30, values, np.copysign(np.inf, values))
+
+
+def is_current(network: Network, solved: pd.Series) -> bool:
+    """Whether these results of a power flow belong to the file's state. They do not if all loads have changed since."""
+    if solved.isna().all():
+        return False
+    loads = network.get_loads(attributes=["p0", "p"]).dropna().query("p0 != 0")
+    return loads.empty or bool(((loads.p / loads.p0 - 1).abs() < SAME_LOAD).any())
