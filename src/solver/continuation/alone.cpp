@@ -112,6 +112,25 @@ Task<CurveEnd> find_quiet_turn(Coordinator& coordinator, CheckedPoint last_state
   co_return switches ? CurveEnd{} : turn;
 }
 
+Task<bool> leads_to_turn_alone(Coordinator& coordinator, CheckedPoint last_state, CurveEnd turn) {
+  constexpr double same_turn_share = 0.002;
+  if (last_state.others().empty() || is_felt_elsewhere(last_state->at, turn.beyond->at) ||
+      !turn.last.own.holds_voltage()) {
+    co_return false;
+  }
+  Coordinator apart = coordinator;
+  const double until = std::min(1.0, turn.share() + continuation::last_state_clearance);
+  const Stretch way = co_await follow_in_lockstep(apart, alone(last_state), outage_tolerance, until);
+  const auto is_felt = [&](const CheckedPoint& point) { return is_felt_elsewhere(last_state->at, point->at); };
+  if (!way.end.beyond || std::abs(way.end.share() - turn.share()) > same_turn_share ||
+      distance_between(way.end.last->at, turn.last->at) > continuation::nose_width ||
+      std::ranges::any_of(way.passed, is_felt)) {
+    co_return false;
+  }
+  const bool may_leave = co_await may_leave_elsewhere(coordinator, last_state, turn.beyond, turn.share());
+  co_return !may_leave;
+}
+
 Task<CurveEnd> checked_by_all(Coordinator& coordinator, CheckedPoint last_state, CurveEnd turn) {
   std::vector<Job<CheckedPoint>> jobs;
   for (const CheckedPoint& side : {turn.last, turn.beyond}) {

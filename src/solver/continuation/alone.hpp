@@ -28,4 +28,8 @@ Task<CurveEnd> find_quiet_turn(Coordinator& coordinator, CheckedPoint last_state
 /// Has all areas follow to both sides of a quiet turn. It has no turn if they do not bear it out.
 Task<CurveEnd> checked_by_all(Coordinator& coordinator, CheckedPoint last_state, CurveEnd turn);
 
+/// Of a turn that all areas have confirmed, though a limit might lead the curve away before it: the owner gets to the
+/// same turn from one of its limits to the next, and no plant of another area eases. That takes one exchange at most.
+Task<bool> leads_to_turn_alone(Coordinator& coordinator, CheckedPoint last_state, CurveEnd turn);
+
 }  // namespace tieline::solver

@@ -295,6 +295,9 @@ void follow_own_curve(Interior& area, const peer::Move& move, bool is_base_case,
     area.evaluate();
     take_newton_step(area, boundary, 1, answer);
     area.drop_tangent();
+    if (!is_base_case && leg.last && !has_cheap_factors(area.network())) {
+      answer.set_nose(static_cast<float>(rounded_up(leg.last->at.parameter, nose_bits)));
+    }
   }
 }
 

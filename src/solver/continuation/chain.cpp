@@ -78,7 +78,7 @@ Task<std::vector<CheckedPoint>> cut(Coordinator& coordinator, CheckedPoint from,
                                     const StateFinder& find) {
   CheckedPoint to = stage.to;
   const Job<std::vector<CheckedPoint>> correct = [&](Coordinator& each) -> Task<std::vector<CheckedPoint>> {
-    if (each.parties()->is_large() && is_rough(to)) {
+    if (each.avoids_lockstep() && is_rough(to)) {
       const CheckedPoint exact = co_await confirm(each, to.point, to->sign, to->at.parameter, Role::exact);
       to = exact && exact->sign == to->sign && exact->at.parameter == to->at.parameter ? exact : to;
     }
@@ -87,7 +87,7 @@ Task<std::vector<CheckedPoint>> cut(Coordinator& coordinator, CheckedPoint from,
   std::vector<Job<std::vector<CheckedPoint>>> jobs{
       [&](Coordinator& each) {
         return find(each, from, stage.to,
-                    stage.halvings > 0 || (each.parties()->is_large() && stage.bend > bend_beyond_halving));
+                    stage.halvings > 0 || (each.avoids_lockstep() && stage.bend > bend_beyond_halving));
       },
       correct};
   std::vector<std::vector<CheckedPoint>> found = co_await in_parallel(coordinator, std::move(jobs));

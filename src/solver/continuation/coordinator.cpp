@@ -45,6 +45,14 @@ peer::Move placed(peer::Move move, std::span<const double> boundary, std::span<c
   return move;
 }
 
+/// A step along the curve, with fresh factors and a whole Jacobian.
+peer::Move made_exact(peer::Move move) {
+  move.set_wants_updates(false);
+  move.set_wants_rounded(false);
+  move.mutable_curve()->clear_slight_pu();
+  return move;
+}
+
 std::shared_ptr<const Path> extended(const Equivalent& area, const Parties::Party& party, peer::Move move) {
   if (party.voltage_exponent) {
     round_voltages(move, *party.voltage_exponent);
@@ -416,13 +424,16 @@ Task<CheckedPoint> Coordinator::lift_limits(const CurvePoint& from, std::size_t 
   return ask_in_lockstep(from->at, std::move(move), only(party));
 }
 
-Task<CheckedPoint> Coordinator::ask_in_lockstep(Position position, peer::Move move, std::vector<bool> asked) {
+Task<CheckedPoint> Coordinator::ask_in_lockstep(Position position, peer::Move move, std::vector<bool> asked,
+                                                std::vector<bool> exact) {
   equivalents_at(position).release_factors();
   Answer own;
   if (position.area && (asked.empty() || asked.back())) {
-    solver::step_in_lockstep(*position.area, placed(move, position.boundary, parties_->own_x_nodes), own);
+    const peer::Move own_move = placed(move, position.boundary, parties_->own_x_nodes);
+    solver::step_in_lockstep(*position.area, exact.empty() ? own_move : made_exact(own_move), own);
   }
-  return ask(std::move(position), {.move = std::move(move), .asked = std::move(asked)}, std::move(own));
+  return ask(std::move(position), {.move = std::move(move), .asked = std::move(asked), .exact = std::move(exact)},
+             std::move(own));
 }
 
 Task<CheckedPoint> Coordinator::step_along_curve(const CurvePoint& from, const CurveStep& step) {
@@ -431,7 +442,7 @@ Task<CheckedPoint> Coordinator::step_along_curve(const CurvePoint& from, const C
   peer::CurveStep& curve = *move.mutable_curve();
   curve.set_length(std::min(step.length, rest));
   curve.set_marks(step.marks);
-  if (std::isinf(step.slight_pu) || (parties_->is_large() && !takes_care_ && !wants_exact_jacobians_)) {
+  if (std::isinf(step.slight_pu) || (avoids_lockstep() && !takes_care_ && !wants_exact_jacobians_)) {
     curve.set_slight_pu(static_cast<float>(std::exp2(std::floor(std::log2(step.slight_pu)))));
   }
   curve.set_reach(static_cast<float>(step.reach));
@@ -446,7 +457,7 @@ Task<CheckedPoint> Coordinator::step_along_curve(const CurvePoint& from, const C
   slack = step.length < std::min(rest, 1.0) && step.length != 0
               ? slack
               : slack_range_.value().toward(from->at.boundary.rbegin()[1], slack);
-  return ask_in_lockstep(std::move(position), std::move(move));
+  return ask_in_lockstep(std::move(position), std::move(move), {}, step.exact);
 }
 
 std::vector<bool> Coordinator::only(std::size_t party) const {
@@ -650,10 +661,13 @@ bool Coordinator::may_spare(const Position& position, const Request& request) co
          !slack_range_->is_spent_at(position.boundary.rbegin()[1]);
 }
 
-std::shared_ptr<Equivalent> Coordinator::about_to_answer(const Parties::Party& party, const Equivalent& before,
+std::shared_ptr<Equivalent> Coordinator::about_to_answer(std::size_t party, const Equivalent& before,
                                                          const Position& position, const Request& request) const {
   auto area = std::make_shared<Equivalent>(before);
   std::optional<peer::Move> move = request.move;
+  if (move && !request.exact.empty() && request.exact[party]) {
+    move = made_exact(std::move(*move));
+  }
   // A step along the curve or a switch sets out from where the area stands, so one that was spared follows its own
   // curve instead.
   const auto only_switches = [](const peer::NewtonStep& step) {
@@ -666,7 +680,8 @@ std::shared_ptr<Equivalent> Coordinator::about_to_answer(const Parties::Party& p
     move->clear_newton();
   }
   if (move) {
-    area->path = extended(*area, party, placed(std::move(*move), position.boundary, party.x_nodes));
+    const Parties::Party& told = parties_->others[party];
+    area->path = extended(*area, told, placed(std::move(*move), position.boundary, told.x_nodes));
   }
   return area;
 }
@@ -684,7 +699,7 @@ Task<CheckedPoint> Coordinator::ask(Position position, Request request, Answer o
     if (spares && may_be_spared(told, *areas[party], part_of(position.boundary, told.x_nodes))) {
       areas[party] = spared(told, areas[party]);
     } else if ((request.asked.empty() || request.asked[party]) && (!request.only_unknown || !areas[party]->part)) {
-      areas[party] = moved[party] = about_to_answer(told, *areas[party], position, request);
+      areas[party] = moved[party] = about_to_answer(party, *areas[party], position, request);
     }
   }
   const bool asks_any = !request.only_unknown || std::ranges::count(moved, nullptr) < std::ssize(moved);

@@ -17,6 +17,7 @@ struct CheckedPoint {
   peer::PathAnswer own;                ///< What the driver's own area would have answered, without its flows.
   double allowed_length = 0;           ///< If a Newton step was too long, the part of it that is not.
   std::optional<double> allowed_part;  ///< Likewise for a step along the curve, where that may be negative.
+  std::optional<double> fold;          ///< If another area's curve ends on the way to it, about the share where.
 
   explicit operator bool() const { return point != nullptr; }
   const Linearisation* operator->() const { return point.get(); }
@@ -47,6 +48,9 @@ struct CurveStep {
   double until = 1;      ///< The share that it stops at.
   bool marks = false;    ///< The areas measure jumps from where it ends.
   double slight_pu = 0;  ///< A large island need not stop at a limit that makes less of a difference.
+  /// By party, if the sign of the determinant must be sure: those areas and the driver's own factor afresh, send whole
+  /// Jacobians, and stop at every limit.
+  std::vector<bool> exact;
 };
 
 /// Of one party's plants that would break a limit rule. The driver's own area counts as the last party.
@@ -128,6 +132,10 @@ class Coordinator {
   /// A large island's are still rounded, which can mislead lockstep beside a nose. From now on they are not.
   void ask_for_exact_jacobians() { wants_whole_jacobians_ = wants_exact_jacobians_ = true; }
 
+  /// Going from limit to limit is a last resort: in a large island, or from now on in one that only seemed small.
+  [[nodiscard]] bool avoids_lockstep() const { return avoids_lockstep_ || parties_->is_large(); }
+  void avoid_lockstep() { avoids_lockstep_ = true; }
+
   /// From now on, every area answers at every point, and waypoints are exact. False if that was so already.
   bool take_care() { return !std::exchange(takes_care_, true); }
   [[nodiscard]] bool takes_care() const { return takes_care_; }
@@ -180,6 +188,7 @@ class Coordinator {
     CurvePoint nose;
     bool relieves = false;
     std::vector<bool> asked;  ///< By party, and last the driver's own area. Empty for all.
+    std::vector<bool> exact;  ///< As in a CurveStep.
     bool tests_branch = false;
     bool tests_briefly = false;
     std::vector<peer::LinkQuestion> links;  ///< By party, as is the next.
@@ -199,12 +208,13 @@ class Coordinator {
 
   Task<CheckedPoint> ask(Position position, Request request, peer::PathAnswer own);
   /// The same for a move that the driver's own area makes as the others do.
-  Task<CheckedPoint> ask_in_lockstep(Position position, peer::Move move, std::vector<bool> asked = {});
+  Task<CheckedPoint> ask_in_lockstep(Position position, peer::Move move, std::vector<bool> asked = {},
+                                     std::vector<bool> exact = {});
   [[nodiscard]] bool may_spare_among(const EquivalentList& areas) const;
   /// Whether the areas that hardly feel it need not be asked.
   [[nodiscard]] bool may_spare(const Position& position, const Request& request) const;
   /// With the request's move on its path.
-  [[nodiscard]] std::shared_ptr<Equivalent> about_to_answer(const Parties::Party& party, const Equivalent& before,
+  [[nodiscard]] std::shared_ptr<Equivalent> about_to_answer(std::size_t party, const Equivalent& before,
                                                             const Position& position, const Request& request) const;
   Task<PerCenter<peer::Answer>> exchange(const EquivalentList& areas, const Request& request);
   [[nodiscard]] peer::PathQuestion question_for(std::size_t party, const Equivalent& area, const Request& request,
@@ -237,6 +247,7 @@ class Coordinator {
   bool has_left_curve_ = false;
   bool is_a_job_ = false;
   bool concludes_on_the_way_ = true;
+  bool avoids_lockstep_ = false;
   int exchanges_ = 0;
   int budget_ = 0;
   std::optional<Extent> extent_;

@@ -398,6 +398,13 @@ bool is_straight(std::span<const peer::LinkAnswer> answers) {
   return std::ranges::none_of(answers, &peer::LinkAnswer::bends);
 }
 
+/// Round a nose the curve is a parabola, and so lies in the triangle of its ends and the place where their tangents
+/// meet.
+double share_to_apex(const Linearisation& last, const Linearisation& beyond, double turn) {
+  return std::clamp(distance_between(last.at, beyond.at) / (2 * last.top_speed()), 0.0,
+                    2 * std::abs(turn - last.at.parameter));
+}
+
 /// `eases_in_passing` in any other area or, if both ends have a step, `passes_a_limit`. True if the budget ends.
 Task<bool> eases_elsewhere(Coordinator& coordinator, std::array<CheckedPoint, 2> ends, EndBoundaries steps,
                            double allowed_pu) {
@@ -532,17 +539,17 @@ Task<bool> are_linked(Coordinator& coordinator, CheckedPoint from, CheckedPoint 
   co_return again&& is_straight(*again);
 }
 
-// Round a nose the curve is a parabola, and so lies in the triangle of its ends and the place where their tangents
-// meet.
 Task<bool> may_leave_before_turn(Coordinator& coordinator, CheckedPoint last, CheckedPoint beyond, double turn) {
-  const double share = std::clamp(distance_between(last->at, beyond->at) / (2 * last->top_speed()), 0.0,
-                                  2 * std::abs(turn - last->at.parameter));
+  const double share = share_to_apex(*last.point, *beyond.point, turn);
   if (eases_in_passing(last->at.area.value(), beyond->at.area.value(), last->node_step(share, 1), share)) {
     co_return true;
   }
-  std::array ends{last, beyond};
-  EndBoundaries steps{last->boundary_step(share), {}};
-  co_return co_await eases_elsewhere(coordinator, std::move(ends), std::move(steps), largest_miss_pu);
+  co_return co_await may_leave_elsewhere(coordinator, std::move(last), std::move(beyond), turn);
+}
+
+Task<bool> may_leave_elsewhere(Coordinator& coordinator, CheckedPoint last, CheckedPoint beyond, double turn) {
+  EndBoundaries steps{last->boundary_step(share_to_apex(*last.point, *beyond.point, turn)), {}};
+  return eases_elsewhere(coordinator, {std::move(last), std::move(beyond)}, std::move(steps), largest_miss_pu);
 }
 
 Task<bool> passes_limits_elsewhere(Coordinator& coordinator, const CheckedPoint& state, const std::vector<double>& step,

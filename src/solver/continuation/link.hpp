@@ -29,6 +29,8 @@ Task<bool> are_linked(Coordinator& coordinator, CheckedPoint from, CheckedPoint 
 /// No link joins the last state to a turn at that share. But a plant may reach QMIN or leave QMAX between them, and the
 /// curve then recover, so that the turn lies on another piece of it. It takes one exchange. True if the budget ends.
 Task<bool> may_leave_before_turn(Coordinator& coordinator, CheckedPoint last, CheckedPoint beyond, double turn);
+/// The same of the other areas' plants alone.
+Task<bool> may_leave_elsewhere(Coordinator& coordinator, CheckedPoint last, CheckedPoint beyond, double turn);
 /// Whether that step of the boundary takes another area's plant so far past a limit that a voltage may be off by more
 /// than allowed. It takes one exchange. True if the budget ends.
 Task<bool> passes_limits_elsewhere(Coordinator& coordinator, const CheckedPoint& state, const std::vector<double>& step,

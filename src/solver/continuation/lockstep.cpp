@@ -6,6 +6,7 @@
 #include "solver/continuation/area_path.hpp"
 #include "solver/continuation/chain.hpp"
 #include "solver/continuation/constants.hpp"
+#include "solver/continuation/plan.hpp"
 #include "solver/continuation/switching.hpp"
 #include "solver/continuation/tracer.hpp"
 
@@ -21,14 +22,21 @@ constexpr double slight_part = continuation::lockstep_bend;
 /// from there once its steps are this short.
 constexpr double leaping_scale = 0.01;
 
+/// Areas that cut more steps to under that part of the longest have too many plants to go from limit to limit.
+constexpr int most_stops_by_others = 12;
+constexpr double crowded_part = 0.125;
+
 class Lockstep {
  public:
   Lockstep(Coordinator& coordinator, const CheckedPoint& start, Tolerance tolerance, double until)
       : coordinator_(coordinator), tolerance_(tolerance), until_(until), sign_(start->sign), passed_{start} {}
 
-  Task<Stretch> run(double scale) {
+  Task<Stretch> run(double scale, bool may_leave) {
     scale_ = scale;
     while (!end_.has_turn() && can_go_on()) {
+      if (may_leave && stops_ > most_stops_by_others) {
+        co_return Stretch{.is_crowded = true};
+      }
       co_await advance();
     }
     co_return stretch(!end_.has_turn());
@@ -67,6 +75,11 @@ class Lockstep {
  private:
   Stretch stretch(bool may_have_arrived) {
     end_.last = here();
+    if (end_.beyond && coordinator_.avoids_lockstep()) {
+      end_.approach = *std::find_if(passed_.rbegin(), std::prev(passed_.rend()), [this](const CheckedPoint& point) {
+        return point->at.parameter < end_.share() - continuation::largest_turn_error;
+      });
+    }
     const bool has_arrived = may_have_arrived && tolerance_.is_met_at(here(), until_);
     return {std::move(passed_), std::move(end_), has_arrived};
   }
@@ -107,7 +120,19 @@ class Lockstep {
     step.length = std::exchange(must_correct_, false) ? 0 : step.length;
     corrections_ = step.length == 0 ? corrections_ + 1 : 0;
     const double whole = step.length;
+    step.exact = exact_;
+    const int exchanges = coordinator_.exchanges();
     const CheckedPoint next = co_await step_to_first_limit(coordinator_, here().point, step);
+    // The driver's own limits take no second exchange.
+    const bool is_stopped_elsewhere = coordinator_.exchanges() > exchanges + 1;
+    if (is_stopped_elsewhere && scale_ == 1 && step.length > 0 && step.length < crowded_part && next &&
+        next->sign == sign_) {
+      ++stops_;
+    }
+    if (next && next->sign != sign_ && !passes_noses_ && coordinator_.avoids_lockstep() &&
+        (step.length == whole || turns_back(*here().point, *next.point))) {
+      exact_ = parties_giving_way(*coordinator_.parties(), here());
+    }
     const bool is_cut_short = step.length != whole;
     // The plants of a rough start may stand at the wrong limits, and one that has switched early can feign a turn.
     const bool is_misled = is_cut_short && !passes_noses_ &&
@@ -155,9 +180,17 @@ class Lockstep {
     } else if (next->at.parameter < until_ && (length != 0 || is_cut_short) &&
                moved < longest_scale_to_turn(next, is_cut_short)) {
       note_turn(next, length, is_cut_short);
+    } else if (!is_cut_short && is_plain_among_many(next)) {
+      // Toward a nose, the share's slope along the curve falls all but linearly.
+      shorten(length, std::clamp(0.8 / (1 + here()->top_speed() / next->top_speed()), 0.125, 0.75));
     } else {
       shorten(length, is_cut_short ? 1 - continuation::nose_scale / 2 : 0.5);
     }
+  }
+
+  [[nodiscard]] bool is_plain_among_many(const CheckedPoint& beyond) const {
+    return coordinator_.avoids_lockstep() && turns_back(*here().point, *beyond.point) &&
+           here().any(&Answer::holds_voltage);
   }
 
   /// With no voltage held the curve bends sharply, and may pass by a limit that its tangent reaches.
@@ -196,7 +229,14 @@ class Lockstep {
   void retrace() {
     const auto is_legal = [](const CheckedPoint& point) { return !point.any(&Answer::wants_switching); };
     const auto last_legal = std::find_if(passed_.rbegin(), passed_.rend(), is_legal);
-    passed_.resize(std::max<std::ptrdiff_t>(1, passed_.rend() - last_legal - 1));
+    const auto kept = std::max<std::ptrdiff_t>(1, passed_.rend() - last_legal - 1);
+    // A limit may have cut that step far shorter than its scale.
+    if (kept < std::ssize(passed_) && coordinator_.avoids_lockstep()) {
+      const double share = std::abs(passed_[kept]->at.parameter - passed_[kept - 1]->nearest_parameter());
+      const double longest = std::min(longest_share_, longest_step() / passed_[kept - 1]->top_speed());
+      scale_ = std::clamp(share / longest / 2, scale_ * continuation::nose_scale, scale_);
+    }
+    passed_.resize(kept);
     longest_scale_ /= 2;
     scale_ = std::min(scale_, longest_scale_);
     successes_ = corrections_ = 0;
@@ -211,6 +251,8 @@ class Lockstep {
   int successes_ = 0;                 ///< Steps in a row that were taken,
   int corrections_ = 0;               ///< and that only led back to the curve.
   int settlings_ = 0;
+  int stops_ = 0;            ///< That other areas have caused.
+  std::vector<bool> exact_;  ///< Once a step has passed a turn, since old factors and updates would misplace that.
   double longest_scale_ = 1;
   double longest_share_ = continuation::lockstep_share;
   bool passes_noses_ = false;
@@ -223,6 +265,17 @@ class Lockstep {
 
 double CurveEnd::error() const {
   return share_moving(std::max(last->distance, beyond->distance), last->top_speed());
+}
+
+std::vector<bool> parties_giving_way(const Parties& parties, const CheckedPoint& point) {
+  // An area's weight in a nose goes with the square of its X-nodes' part in the tangent.
+  constexpr double least_part = 0.2;
+  std::vector<bool> giving_way;
+  for (const Parties::Party& party : std::span(parties.others).first(point.others().size())) {
+    const double speed = spread_of(part_of(point->tangent.boundary, party.x_nodes));
+    giving_way.push_back(speed > least_part * point->top_speed());
+  }
+  return giving_way;
 }
 
 double longest_lockstep_step(double highest_vm_pu) {
@@ -247,9 +300,9 @@ Task<CheckedPoint> step_to_first_limit(Coordinator& coordinator, CurvePoint from
 }
 
 Task<Stretch> follow_in_lockstep(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance, double until,
-                                 double scale) {
+                                 double scale, bool may_leave) {
   Lockstep lockstep(coordinator, start, tolerance, until);
-  co_return co_await lockstep.run(scale);
+  co_return co_await lockstep.run(scale, may_leave);
 }
 
 Task<Stretch> follow_round_turn(Coordinator& coordinator, CurveEnd turn, Tolerance tolerance, double share,

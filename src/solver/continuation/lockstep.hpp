@@ -17,6 +17,7 @@ struct CurveEnd {
   bool is_plain_elsewhere =
       false;                      ///< Another area's voltages fall steeply toward the turn, and go on falling past it.
   bool may_come_forward = false;  ///< It seems to, where a plant switches just past the turn.
+  CheckedPoint approach;          ///< If lockstep has found the turn: a point of its way that is surely before it.
 
   [[nodiscard]] bool has_turn() const { return beyond || has_no_voltage_left; }
   [[nodiscard]] const CheckedPoint& furthest() const { return is_at_limit ? beyond : last; }
@@ -29,7 +30,11 @@ struct Stretch {
   std::vector<CheckedPoint> passed;  ///< In their order along the curve.
   CurveEnd end;
   bool has_arrived = false;
+  bool is_crowded = false;  ///< It was given up, since the other areas have too many plants.
 };
+
+/// By party: whether its ties move so fast with the tangent that it counts in a nose there.
+std::vector<bool> parties_giving_way(const Parties& parties, const CheckedPoint& point);
 
 /// The most that a step may move a voltage, from a state in which that is the highest.
 double longest_lockstep_step(double highest_vm_pu);
@@ -42,8 +47,9 @@ CurveStep step_onward(const Linearisation& from, int forward_sign, double reach,
 Task<CheckedPoint> step_to_first_limit(Coordinator& coordinator, CurvePoint from, CurveStep& step);
 
 /// Forward from `start` to the share `until` or the first turn. Its first steps are that `scale` of the longest.
+/// No area tells how many plants it has. So one that `may_leave` counts the steps that the others cut short.
 Task<Stretch> follow_in_lockstep(Coordinator& coordinator, CheckedPoint start, Tolerance tolerance, double until = 1,
-                                 double scale = 1);
+                                 double scale = 1, bool may_leave = false);
 
 /// On from a turn, backward in the share, until the curve comes forward to `share` again. Unless it may `roam`, the
 /// voltages must stay near, and the share must not fall far.

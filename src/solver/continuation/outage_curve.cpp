@@ -8,11 +8,13 @@
 #include "solver/continuation/alone.hpp"
 #include "solver/continuation/closing_check.hpp"
 #include "solver/continuation/focus.hpp"
+#include "solver/continuation/fold.hpp"
 #include "solver/continuation/method.hpp"
 #include "solver/continuation/plan.hpp"
 #include "solver/continuation/stride.hpp"
 #include "solver/continuation/tracer.hpp"
 #include "solver/continuation/turn.hpp"
+#include "solver/continuation/waypoints.hpp"
 
 namespace tieline::solver {
 namespace {
@@ -22,9 +24,12 @@ constexpr int halvings_of_a_plan = 3;
 constexpr int halvings_in_lockstep = 10;
 /// Where lockstep is dear, it takes over once a failure lies within this share, and goes twice as far.
 constexpr double short_share = 0.03;
+/// A state whose tangent is steeper may lie too near a nose for a link.
+constexpr double steepest_link = 2;
 constexpr int most_setbacks = 8;
 constexpr int most_replannings = 2;
-constexpr int sections_before_a_failure = 4;
+/// To other areas' folds.
+constexpr int most_approaches = 2;
 /// So many plans may follow each other before their links are tested, which then share their exchanges.
 constexpr int most_legs = 6;
 /// Each time that lockstep stalls, or passes a place that no link does, it sets out again in steps so much shorter.
@@ -86,7 +91,7 @@ Task<std::vector<CheckedPoint>> reach_between(Coordinator& coordinator, CheckedP
     return point && point->sign == to->sign && point->at.parameter > from->at.parameter &&
            point->at.parameter < to->at.parameter;
   };
-  if (was_cut && coordinator.parties()->is_large() && leads_on(points[0])) {
+  if (was_cut && coordinator.avoids_lockstep() && leads_on(points[0])) {
     points = {halfway_between(from.point, points[0]), points[0], halfway_between(points[0], to.point), to.point};
   }
   std::erase(points, nullptr);
@@ -99,67 +104,22 @@ Task<std::vector<CheckedPoint>> reach_between(Coordinator& coordinator, CheckedP
   }
   std::vector<CheckedPoint> states = co_await in_parallel(coordinator, std::move(jobs));
   // One that ends past a turn shows that the way passes it.
-  if (coordinator.parties()->is_large() &&
+  if (coordinator.avoids_lockstep() &&
       std::ranges::any_of(states, [&](const CheckedPoint& each) { return each && each->sign != to->sign; })) {
     states.clear();
   }
   co_return states;
 }
 
-/// Runs the jobs side by side, and gives their states up to the first that has none. The later ones are not awaited.
-Task<std::vector<CheckedPoint>> states_of(Coordinator& coordinator, std::vector<Job<CheckedPoint>> jobs) {
-  std::vector<std::optional<CheckedPoint>> ended(jobs.size());
-  std::vector<Job<CheckedPoint>> noting;
-  noting.reserve(jobs.size());
-  for (std::size_t index = 0; index < jobs.size(); ++index) {
-    noting.emplace_back([&, index](Coordinator& each) -> Task<CheckedPoint> {
-      CheckedPoint state = co_await jobs[index](each);
-      co_return ended[index].emplace(std::move(state));
-    });
-  }
-  const std::function<bool(const CheckedPoint&)> has_gap = [&](const CheckedPoint& /*state*/) {
-    const auto first = std::ranges::find_if_not(ended, [](const auto& each) { return each && *each; });
-    return first != ended.end() && first->has_value();
-  };
-  std::vector<CheckedPoint> states = co_await in_parallel(coordinator, std::move(noting), has_gap);
-  states.erase(std::ranges::find_if(states, std::logical_not{}), states.end());
-  co_return states;
-}
-
-std::vector<CheckedPoint>::const_iterator first_beyond(const std::vector<CheckedPoint>& points, int forward_sign) {
-  return std::ranges::find(points, -forward_sign, [](const CheckedPoint& each) { return each->sign; });
-}
-
-/// Of the first `most`. Corrections may have moved one behind the one before it, or up to the turn.
-std::vector<CheckedPoint> fit_for_chain(const CheckedPoint& from, const std::vector<CheckedPoint>& points,
-                                        std::size_t most) {
-  const auto beyond = first_beyond(points, from->sign);
-  double latest = 1;
-  if (beyond != points.begin() && beyond != points.end()) {
-    latest = bracket_between(*beyond[-1].point, *beyond->point).upper - continuation::last_state_clearance / 4;
-  }
-  std::vector<CheckedPoint> states;
-  for (const CheckedPoint& state : std::span(points.begin(), beyond) | std::views::take(most)) {
-    const double share = state->at.parameter;
-    if (share <= latest && share > (states.empty() ? from : states.back())->at.parameter) {
-      states.push_back(state);
-    }
-  }
-  return states;
-}
-
 class OutageCurve {
  public:
   OutageCurve(Coordinator& coordinator, Chain& chain)
-      : coordinator_(coordinator),
-        chain_(chain),
-        focus_(chain.start().point),
-        lockstep_is_cheap_(!coordinator.parties()->is_large()) {}
+      : coordinator_(coordinator), chain_(chain), focus_(chain.start().point) {}
 
   Task<CurveEnd> follow() {
     for (bool goes_on = true; goes_on && !has_ended() && coordinator_.has_budget();) {
       const bool is_stuck =
-          failure_ && (lockstep_is_cheap_ || setbacks_ > most_setbacks || *failure_ < chain_.share() + short_share);
+          failure_ && (lockstep_is_cheap() || setbacks_ > most_setbacks || *failure_ < chain_.share() + short_share);
       if (is_stuck && !works_alone()) {
         goes_on = co_await advance_in_lockstep();
       } else if (is_stuck) {
@@ -174,6 +134,7 @@ class OutageCurve {
         if (!turn) {
           coordinator_.ask_for_exact_jacobians();
           note_failure(chain_.share());
+          alone_from_ = chain_.share() + short_share;
         }
       }
     }
@@ -182,9 +143,11 @@ class OutageCurve {
   }
 
  private:
+  [[nodiscard]] bool lockstep_is_cheap() const { return !coordinator_.avoids_lockstep(); }
+
   /// Not again where the other areas have just failed to bear it out.
   [[nodiscard]] bool works_alone() const {
-    return !lockstep_is_cheap_ && chain_.share() >= alone_from_ && !chain_.end().others().empty();
+    return !lockstep_is_cheap() && chain_.share() >= alone_from_ && !chain_.end().others().empty();
   }
 
   [[nodiscard]] bool has_ended() const {
@@ -217,7 +180,7 @@ class OutageCurve {
 
   /// Where no link or step leads on from a rough state, a large island goes back to its last exact one.
   bool starts_over_with_care() {
-    if (lockstep_is_cheap_ || is_alone(chain_.end()) || !coordinator_.take_care() || !chain_.cut_rough()) {
+    if (lockstep_is_cheap() || is_alone(chain_.end()) || !coordinator_.take_care() || !chain_.cut_rough()) {
       return false;
     }
     end_ = {};
@@ -227,7 +190,7 @@ class OutageCurve {
 
   Task<bool> advance_by_plan() {
     const bool ends_at_turn = end_.has_turn();
-    double until = failure_.value_or(1);
+    double until = failure_.value_or(std::exchange(goal_, {}).value_or(1));
     if (ends_at_turn) {
       until = std::max(0.0, end_.share() - 1.5 * continuation::last_state_clearance);
       chain_.cut_at(until - continuation::last_state_clearance);
@@ -266,6 +229,8 @@ class OutageCurve {
     std::vector<CheckedPoint> points;  ///< Of the last plan: its waypoints and the sides of its turn.
     CurveEnd quiet_turn;               ///< If it has one instead.
     bool is_borne_out = false;         ///< Each of its waypoints has a point.
+    bool expects_turn = false;         ///< The last points have come so near to one that they are no states.
+    std::optional<Fold> fold;          ///< If the states end before one. The points then tell nothing.
   };
 
   /// What lies beyond the states of an offer.
@@ -285,14 +250,25 @@ class OutageCurve {
       if (works_alone() && is_quiet(*(plan.waypoints.empty() ? plan.from : plan.waypoints.back()), plan.turn)) {
         offer.quiet_turn = std::exchange(plan.turn, {});
       }
-      offer.points = co_await check(coordinator_, plan, until, ends_before_turn);
+      CheckedPlan checked = co_await check_plan(coordinator_, plan, from->sign, until, ends_before_turn);
+      offer.points = std::move(checked.points);
       offer.is_borne_out = offer.points.size() >= plan.waypoints.size();
-      const std::vector<CheckedPoint> states = fit_for_chain(from, offer.points, plan.waypoints.size());
+      std::vector<CheckedPoint> states = fit_for_chain(from, offer.points, plan.waypoints.size());
+      const bool looks_ahead = !lockstep_is_cheap() && !end_.has_turn();
+      if (const double nose = nose_foretold(from, states, steepest_link);
+          looks_ahead && !checked.fold && !plan.is_lost && !offer.quiet_turn.beyond &&
+          nose < 1 - continuation::last_state_clearance / 2 && !has_held_back_) {
+        has_held_back_ = offer.expects_turn = static_cast<bool>(hold_back_before(nose, states));
+      }
       offer.states.insert(offer.states.end(), states.begin(), states.end());
+      if (looks_ahead && checked.fold && !offer.is_borne_out && ++approaches_ <= most_approaches) {
+        offer.fold = co_await approach_fold(coordinator_, focus_, chain_.end(), offer.states, *checked.fold);
+        co_return offer;
+      }
       const bool is_on_its_way = !states.empty() && states.size() == plan.waypoints.size() &&
                                  states.back()->at.parameter < until &&
                                  !states.back().any(&peer::PathAnswer::overdrawn);
-      if (!is_on_its_way || ends_before_turn || plan.is_lost || failure_ || lockstep_is_cheap_ || legs == most_legs) {
+      if (!is_on_its_way || ends_before_turn || plan.is_lost || failure_ || lockstep_is_cheap() || legs == most_legs) {
         co_return offer;
       }
       plan = focus_.plan(states.back().point, until, 1);
@@ -300,19 +276,27 @@ class OutageCurve {
   }
 
   /// It sets out from the state that the chain is to end with, so its turn is on the same curve.
-  static Task<Sequel> seek_turn(Coordinator& coordinator, const Offer& offer, CheckedPoint chain_end,
-                                bool is_expected) {
-    const auto& [states, points, quiet_turn, is_borne_out] = offer;
+  static Task<Sequel> seek_turn(Coordinator& coordinator, const Offer& offer, CheckedPoint chain_end, bool is_planned) {
+    const auto& [states, points, quiet_turn, is_borne_out, expects_turn, fold] = offer;
     const CheckedPoint last = states.empty() ? chain_end : states.back();
+    if (fold) {
+      const TurnAtFold found = co_await seek_turn_at(coordinator, last, *fold);
+      co_return Sequel{
+          .is_sought = true, .has_turned = true, .may_be_off_curve = found.may_be_off_curve, .turn = found.turn};
+    }
     const CurvePoint earlier = states.empty() ? nullptr : (states.size() > 1 ? states.rbegin()[1] : chain_end).point;
     TurnSearch search(earlier, last);
     const auto rest = std::ranges::find(points, last.point, &CheckedPoint::point);
     search.take_all({rest == points.end() ? points.begin() : rest + 1, points.end()});
-    Sequel sequel{.is_sought = search.end().beyond || (is_expected && is_borne_out)};
+    Sequel sequel{.is_sought = search.end().beyond || ((is_planned || expects_turn) && is_borne_out)};
     if (sequel.is_sought) {
       const bool is_found = co_await search.close_in(coordinator);
       sequel.turn = is_found ? search.end() : CurveEnd{};
       sequel.may_be_off_curve = search.may_be_off_curve();
+      if (sequel.may_be_off_curve && coordinator.avoids_lockstep()) {
+        const bool leads_there = co_await leads_to_turn_alone(coordinator, last, sequel.turn);
+        sequel.may_be_off_curve = !leads_there;
+      }
     } else if (quiet_turn.beyond && is_borne_out) {
       sequel.turn = co_await find_quiet_turn(coordinator, last, quiet_turn);
     }
@@ -326,10 +310,14 @@ class OutageCurve {
     const CheckedPoint from = chain_.end();
     Shortcut shortcut = failure_ ? Shortcut{} : take_shortcut(plan);
     const Offer offer = co_await check_legs(plan, until);
+    if (offer.fold) {
+      shortcut = offer.fold->keeps_first ? std::move(shortcut) : Shortcut{};
+      alone_from_ = offer.fold->share;
+    }
     Sequel sequel;
     std::vector<Job<bool>> tests{[&](Coordinator& each) {
                                    return chain_.extend(each, offer.states, reach_between,
-                                                        halvings_of_a_plan + (lockstep_is_cheap_ ? 0 : 4),
+                                                        halvings_of_a_plan + (lockstep_is_cheap() ? 0 : 4),
                                                         std::move(shortcut));
                                  },
                                  [&](Coordinator& each) -> Task<bool> {
@@ -340,12 +328,26 @@ class OutageCurve {
     if (!passed.front() && ++broken_plans_ > 1 && starts_over_with_care()) {
       co_return true;
     }
-    if (!passed.front() || sequel.may_be_off_curve || (!sequel.turn.has_turn() && passes_by_its_turn())) {
+    if (passed.front() && sequel.may_be_off_curve && !lockstep_is_cheap() && !offer.fold &&
+        sequel.turn.share() > chain_.share() + 2 * continuation::last_state_clearance &&
+        !std::exchange(has_drawn_near_, true)) {
+      // From nearer, fewer limits lie on the way.
+      end_ = {};
+      failure_.reset();
+      goal_ = sequel.turn.share() - continuation::last_state_clearance;
+    } else if (passed.front() && (offer.fold || offer.expects_turn) && !sequel.turn.has_turn()) {
+      // It was misled, and the next plan is taken as it comes.
+      end_ = {};
+      failure_.reset();
+    } else if (!passed.front() || sequel.may_be_off_curve || (!sequel.turn.has_turn() && passes_by_its_turn())) {
       end_ = {};
       note_failure(chain_.share());
     } else if (sequel.turn.has_turn()) {
       end_ = sequel.turn;
       has_leapt_to_turn_ = true;
+      if (offer.fold) {
+        chain_.cut_at(end_.share() - continuation::last_state_clearance / 4);
+      }
       ends_at_turn ? note_failure(chain_.share()) : failure_.reset();
     } else if (!offer.is_borne_out) {
       end_ = {};
@@ -357,7 +359,7 @@ class OutageCurve {
       note_failure(share);
       alone_from_ = *failure_;
       // With the equivalents of the new end, the owner sees its own turn better.
-      if (plan.turn.has_turn() && !lockstep_is_cheap_ && !offer.states.empty() && setbacks_ <= most_replannings) {
+      if (plan.turn.has_turn() && !lockstep_is_cheap() && !offer.states.empty() && setbacks_ <= most_replannings) {
         failure_.reset();
       }
     } else if (offer.quiet_turn.beyond && !sequel.is_sought) {
@@ -365,7 +367,7 @@ class OutageCurve {
       failure_.reset();
     } else if (ends_at_turn || plan.is_lost || chain_.end().point == from.point ||
                ((sequel.has_turned || sequel.is_sought) &&
-                ++setbacks_ > (sequel.has_turned && lockstep_is_cheap_ ? 0 : most_setbacks / 2))) {
+                ++setbacks_ > (sequel.has_turned && lockstep_is_cheap() ? 0 : most_setbacks / 2))) {
       note_failure(chain_.share());
     } else {
       failure_.reset();
@@ -394,46 +396,36 @@ class OutageCurve {
       area.drop_tangent();
     }
     return {std::make_shared<Span>(*coordinator_.parties(), chain_.end(), waypoints, halfway_between, plan.from),
-            [this, between = std::move(between), until = waypoints.back()->at.parameter](Coordinator& each) {
+            [this, between = std::move(between),
+             until = waypoints.back()->at.parameter](Coordinator& each) -> Task<std::vector<CheckedPoint>> {
               Plan again;
               for (Position position : between) {
                 evaluate(position);
                 again.waypoints.push_back(linearise(std::move(position), 0));
               }
-              return check(each, again, until, false);
+              CheckedPlan checked = co_await check_plan(each, again, chain_.end()->sign, until, false);
+              co_return std::move(checked.points);
             }};
-  }
-
-  /// The plan's waypoints and the sides of its turn, as far as the other areas bear them out.
-  Task<std::vector<CheckedPoint>> check(Coordinator& coordinator, const Plan& plan, double until,
-                                        bool ends_before_turn) const {
-    std::vector<Job<CheckedPoint>> jobs;
-    const auto add = [&, sign = chain_.end()->sign](const CurvePoint& point, double latest, Role role) {
-      jobs.emplace_back([=](Coordinator& each) { return confirm(each, whole_of(point), sign, latest, role); });
-    };
-    for (const CurvePoint& point : plan.waypoints) {
-      const bool is_last = point == plan.waypoints.back() && ends_before_turn;
-      add(point, std::midpoint(point->at.parameter, until), is_last ? Role::last_state : Role::waypoint);
-    }
-    if (plan.turn.beyond) {
-      add(plan.turn.last.point, 1 - continuation::doubtful_share, Role::side_of_turn);
-      add(plan.turn.beyond.point, 1 - continuation::doubtful_share, Role::side_of_turn);
-    }
-    return states_of(coordinator, std::move(jobs));
   }
 
   /// False if there is no way on.
   Task<bool> advance_in_lockstep() {
-    const double until = lockstep_is_cheap_ ? 1 : std::min(1.0, chain_.share() + 2 * short_share);
-    const Stretch way = co_await follow_in_lockstep(coordinator_, chain_.end(), outage_tolerance, until, scale_);
+    const double until = lockstep_is_cheap() ? 1 : std::min(1.0, chain_.share() + 2 * short_share);
+    const Stretch way =
+        co_await follow_in_lockstep(coordinator_, chain_.end(), outage_tolerance, until, scale_, lockstep_is_cheap());
+    if (way.is_crowded) {
+      coordinator_.avoid_lockstep();
+      failure_.reset();
+      co_return true;
+    }
     // A root that no chain reaches may still be the answer.
     if (way.end.has_turn() || !end_.last || !outage_tolerance.is_met_at(end_.last)) {
       end_ = way.end;
       has_leapt_to_turn_ = false;
     }
     // A span may have led to the chain's end. If that lies too near the turn, another does better than lockstep.
-    if (way.end.has_turn() && !lockstep_is_cheap_ && !is_alone(chain_.end()) &&
-        chain_.share() > way.end.share() - continuation::last_state_clearance &&
+    if (way.end.has_turn() && !lockstep_is_cheap() && !is_alone(chain_.end()) &&
+        chain_.share() > way.end.share() - (chain_.share() > 0 ? short_share : continuation::last_state_clearance) &&
         !std::exchange(has_planned_to_turn_, true)) {
       if (chain_.share() > way.end.share() - continuation::last_state_clearance / 4) {
         chain_.cut_at(way.end.share() - continuation::last_state_clearance);
@@ -504,13 +496,17 @@ class OutageCurve {
   Coordinator& coordinator_;
   Chain& chain_;
   Focus focus_;
-  bool lockstep_is_cheap_;
   CurveEnd end_;
   std::optional<double> failure_;  ///< The share at which a plan has failed, unless lockstep has got further since.
   double alone_from_ = 0;  ///< Before this share, the other areas have not borne out what the owner found alone.
   bool has_leapt_to_turn_ = false;  ///< That of `end_` was not reached in lockstep.
   int setbacks_ = 0;
   bool has_planned_to_turn_ = false;
+  // These ways to a turn are tried once each.
+  bool has_held_back_ = false;
+  bool has_drawn_near_ = false;
+  std::optional<double> goal_;  ///< Of the next plan.
+  int approaches_ = 0;
   int broken_plans_ = 0;
   int breaks_ = 0;
   double scale_ = 1;  ///< Of the steps in lockstep.

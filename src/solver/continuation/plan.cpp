@@ -30,15 +30,6 @@ constexpr double aimed_clearance = 1.5 * continuation::last_state_clearance;
 constexpr double least_clearance = continuation::last_state_clearance / 2;
 constexpr int most_legs = 32;
 
-/// Toward a nose, the tangent grows as one over the square root of the share that is left. Limits make a flat one grow
-/// too, so that gives none.
-double nose_ahead(const CurvePoint& before, const CurvePoint& here) {
-  const double growth = std::pow(here->top_speed() / before->top_speed(), 2) - 1;
-  return here->top_speed() > steep_tangent && growth > 0
-             ? here->at.parameter + (here->at.parameter - before->at.parameter) / growth
-             : std::numeric_limits<double>::infinity();
-}
-
 /// Of the next step, after one that `moved` so far with that bend, while the tangent grew by that factor.
 double reach_after(double reach, double moved, double bend, double growth) {
   const double fitting = moved * std::clamp(std::sqrt(aimed_bend / bend), 0.25, 2.0);
@@ -80,7 +71,10 @@ class Planner {
   void advance(const CurvePoint& here) {
     const double share = here->at.parameter;
     const CurvePoint before = plan_.waypoints.size() > 1 ? plan_.waypoints.rbegin()[1] : from_;
-    const double nose = plan_.turn.beyond ? std::numeric_limits<double>::infinity() : nose_ahead(before, here);
+    // Limits make a flat tangent grow too.
+    const double nose = !plan_.turn.beyond && here->top_speed() > steep_tangent
+                            ? nose_ahead(*before, *here)
+                            : std::numeric_limits<double>::infinity();
     const bool is_near_nose = nose < std::min(until_, share + near_nose_share);
     if (is_near_nose && share >= searched_until_ && finds_turn({before, {here}})) {
       return;
@@ -133,6 +127,12 @@ class Planner {
 };
 
 }  // namespace
+
+double nose_ahead(const Linearisation& before, const Linearisation& here) {
+  const double growth = std::pow(here.top_speed() / before.top_speed(), 2) - 1;
+  return growth > 0 ? here.at.parameter + (here.at.parameter - before.at.parameter) / growth
+                    : std::numeric_limits<double>::infinity();
+}
 
 double spread_of(std::span<const double> step) {
   std::vector<double> turns{0};

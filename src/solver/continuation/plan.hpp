@@ -22,6 +22,10 @@ struct Plan {
 /// No two waypoints lie over `widest_share` apart.
 Plan plan_curve(const CurvePoint& from, double until, double widest_share);
 
+/// Toward a nose, the tangent grows as one over the square root of the share that is left. Infinite if it has not
+/// grown.
+double nose_ahead(const Linearisation& before, const Linearisation& here);
+
 /// Of a step of an area's boundary: the most that it moves a magnitude, or the weighted angle between two X-nodes.
 double spread_of(std::span<const double> step);
 

@@ -82,6 +82,18 @@ double aimed_error_pu(Role role, bool takes_care) {
   return role == Role::last_state ? aimed_last_state_pu : aimed_waypoint_pu;
 }
 
+/// The least share at which another area's own curve has ended, on its way from where it stood for `asked`.
+std::optional<double> fold_of(const Linearisation& asked, const CheckedPoint& answered) {
+  std::optional<double> fold;
+  for (std::size_t party = 0; party < answered.others().size(); ++party) {
+    if (const peer::PathAnswer& answer = answered.others()[party]->answer; answer.has_nose()) {
+      const double from = equivalents_at(asked.at).areas()[party]->boundary.back();
+      fold = std::min(fold.value_or(1), std::lerp(from, asked.at.parameter, std::clamp<double>(answer.nose(), 0, 1)));
+    }
+  }
+  return fold;
+}
+
 /// Limits and headroom in other areas bend the equations where no equivalent shows it, and Newton's method can leap
 /// back and forth. So first the areas stop such leaps at the setpoint. If they go on, the step is bisected.
 class Corrections {
@@ -98,13 +110,13 @@ class Corrections {
     };
     const bool has_folded = any_area(&peer::PathAnswer::has_nose);
     // A plant has stopped at its setpoint, so the way back is no leap, but the step that ends the leaps.
-    const bool has_stopped = coordinator.parties()->is_large() && reversals_ == 1 &&
+    const bool has_stopped = coordinator.avoids_lockstep() && reversals_ == 1 &&
                              any_area(&peer::PathAnswer::wants_switching) && !std::exchange(has_stopped_, true);
     idle_ = has_stopped ? 0 : idle_;
     ++checks_;
     // Past another area's nose, the corrections only go back and forth over it.
     if (checks_ == most_checks || idle_ == most_idle_checks ||
-        (has_folded && checks_ > 1 && coordinator.parties()->is_large())) {
+        (has_folded && checks_ > 1 && coordinator.avoids_lockstep())) {
       return nullptr;
     }
     const double share_step = keeps_its_share(*here, bounds_.sign, role_)
@@ -169,6 +181,7 @@ Task<CheckedPoint> confirm(Coordinator& coordinator, CurvePoint point, int forwa
   }
   Corrections corrections(bounds, role);
   CheckedPoint fitting;
+  std::optional<double> fold;
   while (point) {
     CheckedPoint here;
     if (role == Role::last_state) {
@@ -176,7 +189,13 @@ Task<CheckedPoint> confirm(Coordinator& coordinator, CurvePoint point, int forwa
     } else {
       here = co_await coordinator.check(point->at);
     }
-    if (!here || !(here->distance < continuation::longest_step)) {
+    if (!here) {
+      break;
+    }
+    fold = fold ? fold : fold_of(*point, here);
+    // An area that stands past its nose is no place to set out from again, if that has turned the whole curve.
+    if (!(here->distance < continuation::longest_step) ||
+        (coordinator.avoids_lockstep() && here->sign != forward_sign && here.any(&peer::PathAnswer::has_nose))) {
       break;
     }
     if (const Role taken = here->sign == forward_sign ? role : Role::side_of_turn; fits(here, taken)) {
@@ -190,7 +209,7 @@ Task<CheckedPoint> confirm(Coordinator& coordinator, CurvePoint point, int forwa
       break;
     }
   }
-  co_return fitting;
+  co_return fitting ? fitting : CheckedPoint{.fold = fold};
 }
 
 }  // namespace tieline::solver

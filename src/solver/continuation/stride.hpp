@@ -22,7 +22,7 @@ enum class Role : std::uint8_t {
 CurvePoint stride(CurvePoint from, Aim aim, const StepBounds& bounds, Role role);
 
 /// Has the other areas follow to a point, and corrects it until it fits its role. One that ends past a turn is a side
-/// of that. It does not pass the share `until`. Gives nothing if that fails.
+/// of that. It does not pass the share `until`. Gives no point if that fails, but any fold that it met.
 Task<CheckedPoint> confirm(Coordinator& coordinator, CurvePoint point, int forward_sign, double until, Role role);
 
 }  // namespace tieline::solver

@@ -61,13 +61,7 @@ Task<bool> may_come_forward(Coordinator& coordinator, CurvePoint beyond, bool as
 
 /// Gives both sides anew, and sets what they show of the turn.
 Task<std::vector<CheckedPoint>> renew_sides(Coordinator& coordinator, CurveEnd& turn) {
-  // An area's weight in a nose goes with the square of its X-nodes' part in the tangent.
-  constexpr double least_part = 0.2;
-  std::vector<bool> giving_way;
-  for (const Parties::Party& party : std::span(coordinator.parties()->others).first(turn.last.others().size())) {
-    const double speed = spread_of(part_of(turn.last->tangent.boundary, party.x_nodes));
-    giving_way.push_back(speed > least_part * turn.last->top_speed());
-  }
+  const std::vector<bool> giving_way = parties_giving_way(*coordinator.parties(), turn.last);
   const Job<CheckedPoint> look_further = [&](Coordinator& each) -> Task<CheckedPoint> {
     turn.may_come_forward =
         co_await may_come_forward(each, turn.beyond.point, std::ranges::count(giving_way, true) > 0);
@@ -104,7 +98,7 @@ Task<std::optional<CurveEnd>> review_turn(Coordinator& coordinator, CheckedPoint
     co_return turn;
   }
   // Mostly one side lay so near the nose that it has proved to be the other.
-  TurnSearch search(nullptr, std::move(last_state));
+  TurnSearch search(nullptr, turn.approach ? turn.approach : last_state);
   search.take_all(sides);
   const bool is_found = co_await search.close_in(coordinator);
   if (!is_found || search.may_be_off_curve()) {
