@@ -703,6 +703,7 @@
 - [The same readings left other outages undetermined](hard-outages/same-readings-leave-other-outages-undetermined.md)
 - [Short links crept past a turn](hard-outages/short-links-creep-past-a-turn.md)
 - [Wide groups lose collapses, and double the memory](hard-outages/side-searches-spend-the-snapshots-budget.md)
+- [A small owner runs out of exchanges in a large island](hard-outages/small-owner-runs-out-of-exchanges.md)
 - [A solvable outage was left undetermined among others](hard-outages/solvable-outage-left-undetermined.md)
 - [A solvable outage left undetermined by the cut](hard-outages/solvable-outage-undetermined-by-the-cut.md)
 - [In a large area, limits that switched together passed for a nose](hard-outages/switchback-in-a-large-area-is-a-collapse.md): In a large network, a switchback can still pass for a nose

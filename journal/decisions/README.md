@@ -92,6 +92,7 @@
 
 - [A fallback with a memory](hard-outages/a-fallback-with-a-memory.md): How do 16 attempts find the legal states that the lottery and the relaxation found? *Partly superseded.*
 - [A lottery of descents](hard-outages/a-lottery-of-descents.md): How can the ladder try thirty times as much in no more exchanges? *Superseded.*
+- [A nose in another area](hard-outages/a-nose-in-another-area.md): A strained snapshot waits for its longest hard outage. What were the longest curves doing, and how much of it can go?
 - [A vicinity in the tree of the factors](hard-outages/a-vicinity-in-the-tree.md): A collapse moves a few hundred buses of an area of 20,000. Why should each of its sixty steps cost a pass over all of them?
 - [A window for hard outages](hard-outages/a-window-for-hard-outages.md): Why did 360 hard outages send a gigabyte, and drop connections?
 - [What must be tried before `no_solution`](hard-outages/before-giving-up.md): What must be tried before `no_solution`, and which areas need take part? *Superseded.*
