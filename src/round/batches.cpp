@@ -49,7 +49,14 @@ void Batches::start(std::uint32_t batch) {
   }
   if (running.checkpoint) {
     solve_.host.outbox.count("batch_resumed");
-    running.parts = {running.checkpoint};
+    running.results.add(running.checkpoint);
+  } else if (solve_.host.peers.reaches_far()) {
+    running.began_at = solve_.host.runtime.now();
+    const auto& efforts = solve_.host.last_efforts;
+    if (const auto last = efforts.find(batch); last != efforts.end() && !last->second.hard().empty()) {
+      start_with_the_hard(batch, last->second);
+      return;
+    }
   }
   running.scope->compute(
       Urgency::long_chain,
@@ -59,6 +66,23 @@ void Batches::start(std::uint32_t batch) {
       [this, batch, &running](auto driver) {
         running.drivers = running.fast_path_drivers = 1;
         conduct(batch, std::move(driver), false);
+      },
+      solve_.refusing("a request for a batch"));
+}
+
+// Most outages that were hard last time are so again, and the fast path may take many exchanges to find that out.
+void Batches::start_with_the_hard(std::uint32_t batch, const center::BatchEffort& last) {
+  std::vector<solver::OutageKey> keys(last.hard_size());
+  std::ranges::transform(last.hard(), keys.begin(), [](std::uint64_t key) { return solver::OutageKey{key}; });
+  Batch& running = batches_[batch];
+  running.scope->compute(
+      Urgency::long_chain,
+      [owner = owner_.get(), batch, keys = std::move(keys)] { return solver::begin_batch(*owner, batch, keys); },
+      [this, batch, &running](solver::Step step) {
+        solve_.host.outbox.count("batch_began_with_hard_outages");
+        running.drivers = running.fast_path_drivers = 1;
+        Conducted first{.batch = batch, .is_fast_path = true};
+        stepped(first, step);
       },
       solve_.refusing("a request for a batch"));
 }
@@ -142,7 +166,8 @@ std::shared_ptr<const peer::Manifest> Batches::finished(std::uint32_t batch) con
 }
 
 void Batches::conduct(std::uint32_t batch, std::shared_ptr<solver::SolveDriver> driver, bool is_hard_task) {
-  const auto conducted = std::make_shared<Conducted>(batch, is_hard_task, driver->is_fast_path());
+  const auto conducted =
+      std::make_shared<Conducted>(batch, is_hard_task, driver->is_fast_path(), solve_.host.runtime.now());
   std::function<void(Task)> take_turn;
   if (is_hard_task) {
     take_turn = std::bind_front(&DriverWindows::take_turn, &windows_, batch);
@@ -167,7 +192,11 @@ void Batches::stepped(Conducted& conducted, solver::Step& step) {
     conducted.unsettled.push_back(share(std::move(step.finished)));
   }
   if (has_ended || !settles_) {
-    std::ranges::move(std::exchange(conducted.unsettled, {}), std::back_inserter(running.parts));
+    for (auto& part : std::exchange(conducted.unsettled, {})) {
+      conducted.is_fast_path
+          ? running.results.add(std::move(part))
+          : running.results.add_hard(std::move(part), solve_.host.runtime.now() - conducted.began_at);
+    }
   }
   running.fast_path_drivers -= has_ended && conducted.is_fast_path ? 1 : 0;
   for (const auto& task : step.hard_tasks) {
@@ -177,8 +206,9 @@ void Batches::stepped(Conducted& conducted, solver::Step& step) {
   const bool leaves_fast_path = windows_.stepped(batch, conducted.is_hard_task, step);
   if (has_ended && --running.drivers == 0) {
     running.scope->compute(
-        Urgency::critical, [parts = std::exchange(running.parts, {})] { return share(merged(parts)); },
-        [this, batch](auto manifest) { finish(batch, std::move(manifest)); }, solve_.refusing("an outage's result"));
+        Urgency::critical, [results = std::exchange(running.results, {})] { return results.merge(); },
+        [this, batch](BatchResults::Merged all) { finish(batch, std::move(all)); },
+        solve_.refusing("an outage's result"));
     return;
   }
   checkpoint_soon(batch);
@@ -192,34 +222,44 @@ void Batches::stepped(Conducted& conducted, solver::Step& step) {
 // Each checkpoint stands alone, so none is missed by a sibling that has restarted or lost a message.
 void Batches::checkpoint_soon(std::uint32_t batch) {
   Batch& running = batches_[batch];
-  if (running.fast_path_drivers > 0 || running.parts.size() == running.checkpointed_parts ||
+  if (running.fast_path_drivers > 0 || running.results.part_count() == running.checkpointed_parts ||
       solve_.host.outbox.siblings().empty() || std::exchange(running.checkpoint_is_due, true)) {
     return;
   }
   running.scope->after(checkpoint_delay, [this, batch, &running] {
     running.checkpoint_is_due = false;
-    running.checkpointed_parts = running.parts.size();
+    running.checkpointed_parts = running.results.part_count();
     if (running.drivers > 0) {
-      running.checkpoint = share(merged(running.parts));
+      running.checkpoint = share(running.results.merge().manifest);
       tell(solve_.host.outbox.siblings(), batch, *running.checkpoint, false);
     }
   });
 }
 
 void Batches::tell(std::span<const ReplicaId> siblings, std::uint32_t batch, const peer::Manifest& manifest,
-                   bool is_finished) {
+                   bool is_finished, const center::BatchEffort* effort) {
   center::IntraCenterMessage message;
   message.set_snapshot(raw(solve_.snapshot()));
   center::FinishedBatch& news = is_finished ? *message.mutable_finished() : *message.mutable_past_fast_path();
   *news.mutable_stamp() = solve_.stamp();
   news.set_batch(batch);
   *news.mutable_manifest() = manifest;
+  if (effort != nullptr) {
+    *news.mutable_effort() = *effort;
+  }
   solve_.host.outbox.tell(siblings, std::move(message));
 }
 
-void Batches::finish(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest) {
-  tell(solve_.host.outbox.siblings(), batch, *manifest, true);
-  keep(batch, std::move(manifest));
+void Batches::finish(std::uint32_t batch, BatchResults::Merged all) {
+  SolveHost& host = solve_.host;
+  center::BatchEffort* effort = nullptr;
+  if (const std::optional<Instant> began_at = batches_[batch].began_at) {
+    effort = &host.last_efforts[batch];
+    effort->set_took_ms((host.runtime.now() - *began_at) / std::chrono::milliseconds(1));
+    effort->mutable_hard()->Assign(all.hard.begin(), all.hard.end());
+  }
+  tell(host.outbox.siblings(), batch, all.manifest, true, effort);
+  keep(batch, share(std::move(all.manifest)));
 }
 
 }  // namespace tieline::round

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "round/batch_results.hpp"
 #include "round/driver_windows.hpp"
 #include "round/exchange.hpp"
 #include "round/solve.hpp"
@@ -37,15 +38,15 @@ class Batches {
   /// Keeps what an earlier attempt from the same base has finished, unless it used an answer that is lost.
   void inherit(const Batches& earlier);
   [[nodiscard]] bool offered(std::uint32_t batch) const { return offers_.contains(batch); }
+  [[nodiscard]] bool is_under_way() const { return !windows_.is_empty(); }
   /// Null unless some replica is known to have finished it.
   [[nodiscard]] std::shared_ptr<const peer::Manifest> finished(std::uint32_t batch) const;
 
  private:
-  using Parts = std::vector<std::shared_ptr<const peer::Manifest>>;
-
   struct Batch {
     Later<peer::Manifest> manifest;
-    Parts parts;
+    BatchResults results;
+    std::optional<Instant> began_at;                           ///< Unset if it was taken up from a checkpoint.
     std::shared_ptr<const peer::Manifest> checkpoint;          ///< The fullest that is known.
     std::shared_ptr<const peer::Manifest> earlier_checkpoint;  ///< One whose details have come.
     std::size_t checkpointed_parts = 0;
@@ -60,7 +61,8 @@ class Batches {
     std::uint32_t batch = 0;
     bool is_hard_task = false;  ///< It has a place in that window.
     bool is_fast_path = false;
-    Parts unsettled;  ///< Outages that may yet get a settled state.
+    Instant began_at;
+    BatchResults::Parts unsettled;  ///< Outages that may yet get a settled state.
   };
 
   struct Offered {
@@ -73,11 +75,13 @@ class Batches {
   void keep(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest);
   [[nodiscard]] bool has_details_of(const peer::Manifest& manifest) const;
   void start(std::uint32_t batch);
+  void start_with_the_hard(std::uint32_t batch, const center::BatchEffort& last);
   void conduct(std::uint32_t batch, std::shared_ptr<solver::SolveDriver> driver, bool is_hard_task);
   void stepped(Conducted& conducted, solver::Step& step);
   void checkpoint_soon(std::uint32_t batch);
-  void tell(std::span<const ReplicaId> siblings, std::uint32_t batch, const peer::Manifest& manifest, bool is_finished);
-  void finish(std::uint32_t batch, std::shared_ptr<const peer::Manifest> manifest);
+  void tell(std::span<const ReplicaId> siblings, std::uint32_t batch, const peer::Manifest& manifest, bool is_finished,
+            const center::BatchEffort* effort = nullptr);
+  void finish(std::uint32_t batch, BatchResults::Merged all);
 
   const Solve& solve_;
   Later<solver::OutageOwner>& owner_;

@@ -18,6 +18,9 @@ inline constexpr int batch_window = 6;
 /// largest center must be able to fill a machine alone, also without one of its replicas.
 inline constexpr int least_batch_window = 2;
 inline constexpr int widest_batch_window = 12;
+/// Across a wide area a long list's batches may all be waiting for one busy center. So its window grows up to this
+/// while cores are idle.
+inline constexpr int far_batch_window = 16;
 /// The same for the hard-outage tasks that a replica conducts. Each has one question open at each center, so this also
 /// bounds the bytes in flight, and the work that one owner can queue at the others.
 inline constexpr int hard_task_window = 8;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <deque>
+#include <limits>
+#include <numeric>
 #include <ranges>
 
 #include "base/malformed.hpp"
@@ -13,6 +15,7 @@ namespace {
 
 /// Batches wait for answers in bursts, so at a mean load of 1 some cores still idle.
 constexpr double ample_load = 1.5;
+constexpr Duration idle_check_gap = std::chrono::milliseconds(30);
 
 }  // namespace
 
@@ -42,7 +45,15 @@ void Lead::start(std::shared_ptr<const solver::AreaSolver> solver) {
   running_.resize(solve_.host.center().replicas);
   given_.resize(solver_->batch_count());
   places_.resize(given_.size());
-  if (solver_->batch_count() > batch_window * running_.size() && !solve_.host.peers.reaches_far()) {
+  order_.resize(given_.size());
+  std::iota(order_.begin(), order_.end(), 0);
+  if (solve_.host.peers.reaches_far()) {
+    const auto& efforts = solve_.host.last_efforts;
+    std::ranges::stable_sort(order_, std::greater{}, [&](std::uint32_t batch) {
+      const auto last = efforts.find(batch);
+      return last == efforts.end() ? std::numeric_limits<std::uint32_t>::max() : last->second.took_ms();
+    });
+  } else if (solver_->batch_count() > batch_window * running_.size()) {
     window_ = least_window_ = least_batch_window;
     most_window_ = widest_batch_window;
   }
@@ -67,7 +78,7 @@ void Lead::dispatch() {
   }
   std::vector<std::deque<std::uint32_t>> waiting(running_.size());
   finished_ = true;
-  for (std::uint32_t batch = 0; batch < given_.size(); ++batch) {
+  for (const std::uint32_t batch : order_) {
     if (batches_.is_past_fast_path(batch)) {
       free_place(batch);
     }
@@ -78,6 +89,7 @@ void Lead::dispatch() {
       }
     }
   }
+  follow_idle_cores();
   const auto replicas = std::views::iota(0U, static_cast<std::uint32_t>(running_.size()));
   for (const std::uint32_t index : replicas) {
     for (auto& own = waiting[index]; !own.empty() && has_room(index); own.pop_front()) {
@@ -97,6 +109,16 @@ void Lead::dispatch() {
   }
   if (finished_) {
     finish();
+  }
+}
+
+// Siblings have like machines and like shares of the work, so this one's load stands for theirs.
+void Lead::follow_idle_cores() {
+  const SolveHost& host = solve_.host;
+  const Instant now = host.runtime.now();
+  if (host.peers.reaches_far() && batches_.is_under_way() && now - idle_check_gap >= checked_at_) {
+    checked_at_ = now;
+    window_ = std::clamp(window_ + (host.runtime.load() <= 1 ? 1 : -1), batch_window, far_batch_window);
   }
 }
 
@@ -120,7 +142,9 @@ void Lead::give(std::uint32_t replica, std::uint32_t batch) {
 void Lead::free_place(std::uint32_t batch) {
   if (const std::optional<std::uint32_t> replica = std::exchange(places_[batch], std::nullopt)) {
     --running_[*replica];
-    window_ = std::clamp(window_ + (solve_.host.runtime.load() < ample_load ? 1 : -1), least_window_, most_window_);
+    if (least_window_ < most_window_) {
+      window_ = std::clamp(window_ + (solve_.host.runtime.load() < ample_load ? 1 : -1), least_window_, most_window_);
+    }
   }
 }
 

@@ -29,6 +29,7 @@ class Lead {
   /// The replica that works in that one's place.
   [[nodiscard]] ReplicaId worker_for(std::uint32_t index) const;
   [[nodiscard]] bool has_room(std::uint32_t index) const;
+  void follow_idle_cores();
   void give(std::uint32_t replica, std::uint32_t batch);
   void free_place(std::uint32_t batch);
   void finish();
@@ -36,9 +37,11 @@ class Lead {
   const Solve& solve_;
   Batches& batches_;
   std::shared_ptr<const solver::AreaSolver> solver_;
-  std::vector<int> running_;                          ///< For each replica, the batches that it has on the fast path.
+  std::vector<std::uint32_t> order_;  ///< Of the batches. Across a wide area, those that took longest go first.
+  std::vector<int> running_;          ///< For each replica, the batches that it has on the fast path.
   std::vector<std::optional<std::uint32_t>> places_;  ///< For each of those batches, its replica.
   std::vector<int> given_;                            ///< For each batch, the calls that are open.
+  Instant checked_at_ = Instant::min();
   bool finished_ = false;
   int window_ = batch_window;
   int least_window_ = batch_window;

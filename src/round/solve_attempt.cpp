@@ -231,6 +231,9 @@ void SolveAttempt::pass_fast_path(center::FinishedBatch batch) {
 
 void SolveAttempt::keep(ReplicaId from, center::FinishedBatch finished) {
   if (same(finished.stamp(), solve_.stamp())) {
+    if (finished.has_effort()) {
+      solve_.host.last_efforts[finished.batch()] = finished.effort();
+    }
     batches_.offer(finished.batch(), share(std::move(*finished.mutable_manifest())), from);
     lead_.dispatch();
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -60,6 +61,8 @@ struct SolveHost : messaging::Messenger {
   /// The newest of each center, this one too. The next are sent as changes from them.
   solver::PerCenter<std::shared_ptr<const peer::Equivalent>> last_equivalents;
   LastSolve last_solve;
+  /// By batch of this center, at whichever replica it last ran. Kept only across a wide area.
+  std::map<std::uint32_t, center::BatchEffort> last_efforts;
   Instant awake_until = Instant::min();
   bool closing = false;
 };

@@ -27,8 +27,9 @@ constexpr Duration newcomer_for = 2s;
 /// Twice what an asker's windows allow. More pile up only at a replica so slow that the asker has had them answered by
 /// its siblings, and has gone on.
 int most_questions_of(CenterId asker, const SolveHost& host) {
-  const int hard_tasks = host.peers.reaches_far() ? far_hard_task_window : hard_task_window;
-  return 2 * (batch_window + hard_tasks) * windows_at(host, asker);
+  const int drivers =
+      host.peers.reaches_far() ? far_batch_window + far_hard_task_window : batch_window + hard_task_window;
+  return 2 * drivers * windows_at(host, asker);
 }
 
 /// All replicas do, so that none is waited for, unless their copies would keep the combiner's link busy for longer than

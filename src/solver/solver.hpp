@@ -125,6 +125,10 @@ std::shared_ptr<SolveDriver> resume_batch(const OutageOwner& owner, std::size_t 
 /// A study's user chooses its inputs at will, so the areas are asked less in one.
 enum class Occasion : std::uint8_t { study, live_snapshot };
 
+/// As `conduct`, but those of its outages that are `likely_hard` take the general path at once, in that order. The step
+/// has only tasks. If both the fast path and another task finish an outage, only the fast path's result may be used.
+Step begin_batch(const OutageOwner& owner, std::size_t batch, std::span<const OutageKey> likely_hard);
+
 /// The combiner's side of a base case. It needs no model.
 std::shared_ptr<SolveDriver> conduct_base(PerCenter<peer::Outline> outlines, Physics physics,
                                           SharedCancellation cancellation = {}, std::vector<CenterId> precedence = {},

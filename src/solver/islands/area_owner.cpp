@@ -5,7 +5,7 @@
 #include "solver/area/bridges.hpp"
 #include "solver/continuation/constants.hpp"
 #include "solver/controls/devices.hpp"
-#include "solver/islands/outage_driver.hpp"
+#include "solver/islands/head_start.hpp"
 #include "solver/results/results.hpp"
 
 namespace tieline::solver {
@@ -98,6 +98,9 @@ std::optional<OwnersChange> with_moves(const BaseSolution& base, std::optional<O
   return found;
 }
 
+/// Most of a batch's hard outages leave it in about so many steps, and each step's form groups of their own.
+constexpr std::size_t steps_that_hand_on = 3;
+
 struct GroupSize {
   std::size_t fill = 0;    ///< So many go into one group before another is formed.
   std::size_t window = 0;  ///< So many of a group are under way at a time.
@@ -114,6 +117,18 @@ GroupSize group_size_of(const IslandMap& map) {
   const int window = is_light ? continuation::modest_group_window : continuation::group_window;
   return {static_cast<std::size_t>(is_light ? continuation::modest_group_fill : 1),
           static_cast<std::size_t>(is_small(network) ? continuation::small_group_window : window)};
+}
+
+std::vector<std::shared_ptr<SolveDriver>> in_groups(std::vector<std::shared_ptr<SolveDriver>> hard, GroupSize size) {
+  std::vector<std::vector<std::shared_ptr<SolveDriver>>> members(
+      std::min<std::size_t>((hard.size() + size.fill - 1) / size.fill, size.most_groups));
+  for (std::size_t index = 0; index < hard.size(); ++index) {
+    members[index % members.size()].push_back(std::move(hard[index]));
+  }
+  std::vector<std::shared_ptr<SolveDriver>> groups(members.size());
+  std::ranges::transform(members, groups.begin(),
+                         [&](auto& each) { return std::make_shared<DriverGroup>(std::move(each), size.window); });
+  return groups;
 }
 
 /// Lets the hard outages that a driver hands on share their exchanges, in a few groups that each take one thread.
@@ -133,14 +148,8 @@ class Grouping final : public SolveDriver {
         step.hard_tasks.push_back(std::make_shared<Grouping>(std::move(hard_task), size_, so_far_));
       }
     }
-    std::vector<std::vector<std::shared_ptr<SolveDriver>>> groups(
-        std::min<std::size_t>((hard.size() + size_.fill - 1) / size_.fill, size_.most_groups));
-    for (std::size_t index = 0; index < hard.size(); ++index) {
-      groups[index % groups.size()].push_back(std::move(hard[index]));
-    }
-    for (std::vector<std::shared_ptr<SolveDriver>>& members : groups) {
-      step.hard_tasks.insert(step.hard_tasks.begin(), std::make_shared<DriverGroup>(std::move(members), size_.window));
-    }
+    const std::vector<std::shared_ptr<SolveDriver>> groups = in_groups(std::move(hard), size_);
+    step.hard_tasks.insert(step.hard_tasks.begin(), groups.rbegin(), groups.rend());
     return step;
   }
 
@@ -236,6 +245,40 @@ std::shared_ptr<SolveDriver> AreaOwner::conduct_alone(int outage) const {
 }
 
 std::shared_ptr<SolveDriver> AreaOwner::conduct(std::size_t batch) const {
+  return to_the_end(fast_path_of(batch));
+}
+
+// Where devices settle, an outage's rounds follow from the task that has solved it, and would be taken twice.
+Step AreaOwner::begin(std::size_t batch, std::span<const OutageKey> likely_hard) const {
+  const ModelSolver& solver = *map_->area().whole().solver;
+  if (solver.physics().settles) {
+    return {.hard_tasks = {conduct(batch)}};
+  }
+  std::map<OutageKey, int> left;
+  for (const int outage : solver.batches().at(batch)) {
+    left.emplace(solver.keys()[outage], outage);
+  }
+  const auto head_start = std::make_shared<HeadStart>();
+  std::vector<std::shared_ptr<SolveDriver>> early;
+  for (const OutageKey key : likely_hard) {
+    if (const auto found = left.extract(key)) {
+      auto outage = std::make_shared<OutageDriver>(map_, found.mapped());
+      outage->set_handover({.cancellation = cancellation_});
+      early.push_back(head_start->begin(std::move(outage)));
+    }
+  }
+  GroupSize size = group_size_of(*map_);
+  size.most_groups *= steps_that_hand_on;
+  Step step{.hard_tasks = in_groups(std::move(early), size)};
+  step.hard_tasks.push_back(grouped(head_start->watch(fast_path_of(batch))));
+  return step;
+}
+
+Step begin_batch(const OutageOwner& owner, std::size_t batch, std::span<const OutageKey> likely_hard) {
+  return dynamic_cast<const AreaOwner&>(owner).begin(batch, likely_hard);
+}
+
+std::shared_ptr<SolveDriver> AreaOwner::fast_path_of(std::size_t batch) const {
   const Batch& plan = batches_.at(batch);
   auto whole = std::make_shared<WholeBatch>();
   whole->rest.finished = plan.without_solve;
@@ -245,7 +288,7 @@ std::shared_ptr<SolveDriver> AreaOwner::conduct(std::size_t batch) const {
   for (const auto& [number, own_batch] : plan.in_lanes) {
     whole->add(lanes_.at(number)->conduct(own_batch), number);
   }
-  return to_the_end(std::move(whole));
+  return whole;
 }
 
 std::shared_ptr<SolveDriver> AreaOwner::resume(std::size_t batch, const peer::Manifest& finished) const {

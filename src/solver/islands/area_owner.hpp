@@ -15,6 +15,7 @@ class AreaOwner final : public OutageOwner, public std::enable_shared_from_this<
   AreaOwner(std::shared_ptr<const IslandMap> map, SharedCancellation cancellation);
 
   [[nodiscard]] std::shared_ptr<SolveDriver> conduct(std::size_t batch) const override;
+  [[nodiscard]] Step begin(std::size_t batch, std::span<const OutageKey> likely_hard) const;
   [[nodiscard]] std::shared_ptr<SolveDriver> resume(std::size_t batch, const peer::Manifest& finished) const;
   /// By the general path, whatever the outage.
   [[nodiscard]] std::shared_ptr<SolveDriver> conduct_alone(int outage) const;
@@ -35,6 +36,7 @@ class AreaOwner final : public OutageOwner, public std::enable_shared_from_this<
   using Memories = std::map<std::uint32_t, std::shared_ptr<OutageMemory>>;
 
   [[nodiscard]] std::shared_ptr<SolveDriver> conduct(const std::vector<OutageRound>& rounds, Memories& memories) const;
+  [[nodiscard]] std::shared_ptr<SolveDriver> fast_path_of(std::size_t batch) const;
   /// Takes in the hard outages, and the rounds in which devices settle.
   [[nodiscard]] std::shared_ptr<SolveDriver> to_the_end(std::shared_ptr<SolveDriver> whole) const;
   [[nodiscard]] std::shared_ptr<SolveDriver> grouped(std::shared_ptr<SolveDriver> batch) const;

@@ -22,6 +22,7 @@ class OutageDriver final : public SolveDriver {
   Step advance(const PerCenter<peer::Answer>& answers, AnswerId own_id) override;
   [[nodiscard]] bool can_give_up() const override { return true; }
   void give_up() override { has_given_up_ = has_asked_; }
+  [[nodiscard]] OutageKey key() const { return round_.key; }
   /// Before the first step.
   void set_handover(Handover handover) { handover_ = std::move(handover); }
 
