@@ -6,10 +6,6 @@
 #include <numeric>
 #include <ranges>
 
-#include "base/malformed.hpp"
-#include "round/manifests.hpp"
-#include "round/regions.hpp"
-
 namespace tieline::round {
 namespace {
 
@@ -20,22 +16,10 @@ constexpr Duration idle_check_gap = std::chrono::milliseconds(30);
 }  // namespace
 
 void Lead::serve(const Duty& duty) {
-  if (joined_.claim()) {
+  if (!std::exchange(is_asked_, true)) {
     solve_.area.open(solve_.scope.guard([this](const auto& open) { start(open->solver); }));
   }
-  joined_.when([this, duty](const auto& joined) {
-    const std::string& wanted = duty->common().manifest().digest();
-    if (!wanted.empty() && wanted != joined->digest) {
-      solve_.host.outbox.decline(duty.received(), peer::DECLINE_REASON_LOST);
-      return;
-    }
-    center::Response response;
-    *response.mutable_common()->mutable_manifest() = side_of(joined->digest, joined->whole, [&](CenterId center) {
-      return duty.from().center ==
-             (duty->common().manifest().for_region() ? delegate_of(center, *solve_.base) : center);
-    });
-    solve_.host.outbox.respond(duty, std::move(response));
-  });
+  manifest_server_.serve(duty);
 }
 
 // A batch has the same home at every lead and in every snapshot. So a lead that takes over mostly asks for work that is
@@ -77,12 +61,14 @@ void Lead::dispatch() {
     return;
   }
   std::vector<std::deque<std::uint32_t>> waiting(running_.size());
+  ManifestServer::Batches manifests(order_.size());
   finished_ = true;
   for (const std::uint32_t batch : order_) {
     if (batches_.is_past_fast_path(batch)) {
       free_place(batch);
     }
-    if (!batches_.finished(batch)) {
+    manifests[batch] = batches_.finished(batch);
+    if (!manifests[batch]) {
       finished_ = false;
       if (given_[batch] == 0 && !batches_.offered(batch)) {
         waiting[batch % waiting.size()].push_back(batch);
@@ -107,9 +93,7 @@ void Lead::dispatch() {
       give(idlest, left.back());
     }
   }
-  if (finished_) {
-    finish();
-  }
+  manifest_server_.follow(std::move(manifests), solver_);
 }
 
 // Siblings have like machines and like shares of the work, so this one's load stands for theirs.
@@ -118,7 +102,7 @@ void Lead::follow_idle_cores() {
   const Instant now = host.runtime.now();
   if (host.peers.reaches_far() && batches_.is_under_way() && now - idle_check_gap >= checked_at_) {
     checked_at_ = now;
-    window_ = std::clamp(window_ + (host.runtime.load() <= 1 ? 1 : -1), batch_window, far_batch_window);
+    window_ = std::clamp(window_ + (host.runtime.load() <= 1 ? 2 : -1), batch_window, far_batch_window);
   }
 }
 
@@ -146,40 +130,6 @@ void Lead::free_place(std::uint32_t batch) {
       window_ = std::clamp(window_ + (solve_.host.runtime.load() < ample_load ? 1 : -1), least_window_, most_window_);
     }
   }
-}
-
-void Lead::finish() {
-  std::vector<std::shared_ptr<const peer::Manifest>> parts;
-  parts.reserve(solver_->batch_count());
-  for (std::uint32_t batch = 0; batch < solver_->batch_count(); ++batch) {
-    parts.push_back(batches_.finished(batch));
-  }
-  solve_.scope.compute(
-      Urgency::critical, [parts = std::move(parts), solver = solver_] { return share(join(parts, *solver)); },
-      [this](auto joined) {
-        solve_.reached("outages");
-        solve_.outages_finished();
-        joined_.set(std::move(joined));
-      },
-      solve_.refusing("a batch's manifest"));
-}
-
-Lead::Joined Lead::join(const std::vector<std::shared_ptr<const peer::Manifest>>& parts,
-                        const solver::AreaSolver& solver) {
-  peer::Manifest whole = merged(parts);
-  std::vector<solver::OutageKey> listed(solver.keys().begin(), solver.keys().end());
-  std::vector<solver::OutageKey> covered;
-  for (const peer::OutageResult& outage : whole.outages()) {
-    require(CenterId{outage.center()} == solver.center(), "a manifest lists its owner's outages");
-    if (!outage.has_settles()) {
-      covered.push_back(solver::OutageKey{outage.key()});
-    }
-  }
-  std::ranges::sort(listed);
-  std::ranges::sort(covered);
-  require(listed == covered, "the batches cover every outage exactly once");
-
-  return {Digest::of(whole.SerializeAsString()).bytes(), std::move(whole)};
 }
 
 }  // namespace tieline::round

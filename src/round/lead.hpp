@@ -1,9 +1,9 @@
 #pragma once
 
-#include <string>
 #include <vector>
 
 #include "round/batches.hpp"
+#include "round/manifest_server.hpp"
 
 namespace tieline::round {
 
@@ -18,13 +18,6 @@ class Lead {
   void dispatch();
 
  private:
-  struct Joined {
-    std::string digest;
-    peer::Manifest whole;
-  };
-
-  static Joined join(const std::vector<std::shared_ptr<const peer::Manifest>>& parts, const solver::AreaSolver& solver);
-
   void start(std::shared_ptr<const solver::AreaSolver> solver);
   /// The replica that works in that one's place.
   [[nodiscard]] ReplicaId worker_for(std::uint32_t index) const;
@@ -32,7 +25,6 @@ class Lead {
   void follow_idle_cores();
   void give(std::uint32_t replica, std::uint32_t batch);
   void free_place(std::uint32_t batch);
-  void finish();
 
   const Solve& solve_;
   Batches& batches_;
@@ -42,11 +34,12 @@ class Lead {
   std::vector<std::optional<std::uint32_t>> places_;  ///< For each of those batches, its replica.
   std::vector<int> given_;                            ///< For each batch, the calls that are open.
   Instant checked_at_ = Instant::min();
+  bool is_asked_ = false;
   bool finished_ = false;
   int window_ = batch_window;
   int least_window_ = batch_window;
   int most_window_ = batch_window;
-  Later<Joined> joined_;
+  ManifestServer manifest_server_{solve_};
 };
 
 }  // namespace tieline::round

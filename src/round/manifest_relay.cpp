@@ -5,11 +5,64 @@
 #include "round/manifests.hpp"
 
 namespace tieline::round {
+namespace {
 
-Calls::Call call_for_manifest(const Solve& solve, CenterId owner, const peer::ManifestName& name) {
-  Calls::Call call{.center = owner, .preferred = name.digest().empty() ? solve.lead_of(owner) : name.holder()};
-  call.request.mutable_common()->mutable_manifest()->set_digest(name.digest());
+using Named = std::shared_ptr<const peer::NamedManifest>;
+
+struct Fetch {
+  const Solve& solve;
+  CenterId owner;
+  peer::WantManifest wanted;
+  std::function<void(Named)> done;
+  std::map<std::uint64_t, Named> parts;
+};
+
+void conclude(const Fetch& fetch, const Named& last) {
+  if (last->after().empty()) {
+    fetch.done(last);
+    return;
+  }
+  peer::NamedManifest whole;
+  whole.set_digest(last->digest());
+  auto unused = fetch.parts;
+  for (const std::uint64_t id : last->after()) {
+    const auto part = unused.extract(id);
+    if (!part) {
+      fetch.solve.refusing("a manifest")("it builds only on parts that were named, each once");
+      return;
+    }
+    solver::merge(*whole.mutable_manifest(), part.mapped()->manifest());
+  }
+  solver::merge(*whole.mutable_manifest(), last->manifest());
+  fetch.done(share(std::move(whole)));
+}
+
+Calls::Call next_call(const std::shared_ptr<Fetch>& fetch, std::uint32_t replica) {
+  Calls::Call call{.center = fetch->owner, .preferred = replica};
+  *call.request.mutable_common()->mutable_manifest() = fetch->wanted;
+  call.done = [fetch](const Result& result) {
+    const Named named = result.keep(result->common().manifest());
+    if (!named->has_part()) {
+      conclude(*fetch, named);
+    } else if (fetch->parts.emplace(named->part(), named).second) {
+      fetch->solve.host.outbox.count("manifest_part");
+      fetch->wanted.add_known_parts(named->part());
+      fetch->solve.call(next_call(fetch, result.from().index));
+    } else {
+      fetch->solve.refusing("a manifest")("a part that is known comes again");
+    }
+  };
   return call;
+}
+
+}  // namespace
+
+Calls::Call call_for_manifest(const Solve& solve, CenterId owner, const peer::ManifestName& name, bool for_region,
+                              std::function<void(Named)> done) {
+  const auto fetch = std::make_shared<Fetch>(solve, owner, peer::WantManifest(), std::move(done));
+  fetch->wanted.set_digest(name.digest());
+  fetch->wanted.set_for_region(for_region);
+  return next_call(fetch, name.digest().empty() ? solve.lead_of(owner) : name.holder());
 }
 
 void ManifestRelay::serve(const Duty& duty) {
@@ -42,13 +95,10 @@ ManifestRelay::Fetched& ManifestRelay::fetch(CenterId owner, const peer::Manifes
                                              std::vector<Calls::Call>& calls) {
   Fetched& fetched = fetched_[{owner, name.digest()}];
   if (fetched.claim()) {
-    Calls::Call& call = calls.emplace_back(call_for_manifest(solve_, owner, name));
-    call.request.mutable_common()->mutable_manifest()->set_for_region(true);
-    call.done = [this, owner, &fetched](const Result& result) {
-      const auto named = result.keep(result->common().manifest());
+    calls.push_back(call_for_manifest(solve_, owner, name, true, [this, owner, &fetched](const Named& named) {
       fetched_[{owner, named->digest()}].set(named);
       fetched.set(named);
-    };
+    }));
   }
   return fetched;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -8,8 +9,9 @@
 
 namespace tieline::round {
 
-/// For the manifest of that name or, if it has no digest, for any.
-Calls::Call call_for_manifest(const Solve& solve, CenterId owner, const peer::ManifestName& name);
+/// For the manifest of that name or, if it has no digest, for any. If that comes in parts, further calls follow.
+Calls::Call call_for_manifest(const Solve& solve, CenterId owner, const peer::ManifestName& name, bool for_region,
+                              std::function<void(std::shared_ptr<const peer::NamedManifest>)> done);
 
 /// A delegate's part in sealing. It fetches each manifest once, and gives every member its own side of it.
 class ManifestRelay {

@@ -47,13 +47,11 @@ void Sealer::request_manifests(Job& job, const peer::WantSeal& wanted) {
       *part.add_names() = name;
       continue;
     }
-    Calls::Call& call = calls.emplace_back(call_for_manifest(solve_, center.id, name));
+    Calls::Call& call = calls.emplace_back(call_for_manifest(
+        solve_, center.id, name, false, [this, &job, id = center.id](auto named) { take(job, id, std::move(named)); }));
     if (center.id == host.self.center && !is_named) {
       call.preferred = host.self.index;
     }
-    call.done = [this, &job](const Result& result) {
-      take(job, result.from().center, result.keep(result->common().manifest()));
-    };
   }
   for (auto& [owner, part] : from_delegate) {
     calls.push_back(call_to_delegate(job, std::move(part)));

@@ -444,7 +444,14 @@ void Federation::audit_area(ReplicaId id, const peer::Published& published, cons
     EXPECT_LT(assessment.ties(tie).mismatch_pu(), 1e-3);
   }
 
-  EXPECT_EQ(assessment.outages_size(), inputs_.outages());
+  std::size_t listed = inputs_.outages();
+  for (const peer::SealedArea& each : published.areas()) {
+    const CenterId center{each.center()};
+    const Drafts& drafts = submitted_.at({SnapshotId{published.snapshot()}, center});
+    listed += drafts.at(*Digest::from_bytes(each.submission())).sent.model->outages.size();
+    listed -= inputs_.models().at(center).outages.size();
+  }
+  EXPECT_EQ(assessment.outages_size(), listed);
   std::multiset<std::uint64_t> solved;
   std::vector<peer::OutageResult> stages(assessment.outages().begin(), assessment.outages().end());
   for (const peer::OutageResult& outage : assessment.outages()) {

@@ -170,6 +170,8 @@ std::map<std::string, std::size_t> list_bounds(const PublicSizes& sizes) {
       {"MergedQuestions.questions", centers * outages},
       {"SerialisedAnswers.each", centers * outages},
       {"MembersEquivalents.each", centers},
+      {"WantManifest.known_parts", outages},
+      {"NamedManifest.after", outages},
       {"WantManifests.owners", centers},
       {"WantManifests.names", centers},
       {"NamedManifests.each", centers},
