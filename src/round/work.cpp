@@ -20,6 +20,7 @@ constexpr Duration watcher_joins_after = 300ms;
 /// Failures seldom strike more combiners of one snapshot. Overload makes each look failed as soon as it has begun.
 constexpr int prompt_handovers = 2;
 constexpr int most_doublings = 8;
+constexpr int long_base_cases_in_a_deadline = 15;
 /// A sibling that pauses late in a long list holds up its batches until this has passed. A busy one is heard anyway.
 constexpr Duration longest_sibling_silence = 150ms;
 constexpr Duration newcomer_for = 2s;
@@ -62,10 +63,16 @@ ReplicaId Work::first_fit() const {
   return first == context_.order.end() ? site_.self : *first;
 }
 
+// Near siblings' standby waits until a lost combiner would cost much, since it doubles the questions.
 std::optional<ReplicaId> Work::standby() const {
+  const bool is_long = begun_at_ && site_.peers.reaches_far() &&
+                       site_.runtime.now() - *begun_at_ > site_.deadline / long_base_cases_in_a_deadline;
+  if (!site_.liveness.siblings_far() && !is_long) {
+    return std::nullopt;
+  }
   auto fit = context_.order | std::views::filter([this](ReplicaId replica) { return can_combine(replica); }) |
              std::views::drop(1);
-  return site_.liveness.siblings_far() && !fit.empty() ? std::optional(fit.front()) : std::nullopt;
+  return fit.empty() ? std::nullopt : std::optional(fit.front());
 }
 
 std::uint32_t Work::rank() const {
@@ -105,7 +112,11 @@ void Work::begin() {
     site_.outbox.send(site_.outbox.siblings(), std::move(message));
   }
   watch_combiner();
-  if (!combiner_ && !base_ && standby() == site_.self) {
+  stand_by_if_second();
+}
+
+void Work::stand_by_if_second() {
+  if (begun_at_ && !combiner_ && !base_ && context_.announcements.pin() && standby() == site_.self) {
     site_.outbox.count("stood_by");
     start_combiner(true);
   }
@@ -411,6 +422,11 @@ void Work::tick(std::optional<Instant> next_deadline) {
   }
   review_held();
   watch_combiner();
+  // Overload makes each driver look failed as soon as it has begun, so only those that are down make room for more.
+  const auto is_connected = [this](ReplicaId replica) { return site_.outbox.connected(replica); };
+  if (begun_at_ && !base_ && std::ranges::count_if(context_.order.first(rank()), is_connected) <= prompt_handovers) {
+    stand_by_if_second();
+  }
   if (begun_at_) {
     // Across a wide area siblings follow each other closely, since what they find spares all others the wait.
     const Duration age = site_.runtime.now() - *begun_at_;

@@ -77,12 +77,13 @@ class Work {
   [[nodiscard]] bool can_combine(ReplicaId replica) const;
   /// This replica, if none is.
   [[nodiscard]] ReplicaId first_fit() const;
-  /// The second that is fit, where it has a machine of its own and so takes no cores from the first.
+  /// The second that is fit, among far siblings or in a long base case across a wide area.
   [[nodiscard]] std::optional<ReplicaId> standby() const;
   [[nodiscard]] std::uint32_t rank() const;
   [[nodiscard]] peer::Stamp best_base() const;
   void note_under_way() { state_ = std::max(state_, State::base_case); }
   void start_combiner(bool as_standby);
+  void stand_by_if_second();
   void serve_base_case(const Duty& duty);
   void serve_held();
   void spread(peer::Base base);
