@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 from deployment import Deployment
-from open_bugs import open_bug, promised
+from open_bugs import promised
 from scene import rows_text
 from scipy.sparse import csr_matrix
 from scipy.sparse.csgraph import dijkstra
