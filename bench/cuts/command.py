@@ -15,7 +15,14 @@ import numpy as np
 
 from bench.cli import positive
 from bench.cuts.draw import draw_from_case, draw_from_import
-from bench.cuts.judge import Judgement, judge, solve_in_cuts, solved_centrally, unsolved_in_every_cut
+from bench.cuts.judge import (
+    Judgement,
+    judge,
+    lies_in_a_solved_island,
+    solve_in_cuts,
+    solved_centrally,
+    unsolved_in_every_cut,
+)
 from bench.solver_audit import PUBLIC_CASES
 from bench.strained.network import Oracle
 from harness.replica import Refused
@@ -68,7 +75,8 @@ def audit(given: argparse.Namespace, seed: int) -> Judgement:
         cuts = solve_in_cuts(given.program, study, options)
         # The oracle knows no switches or controls. It judges an import's `case.m`, if that is given too.
         unsolved = [] if source.is_dir() else unsolved_in_every_cut(cuts)
-        found = judge(cuts, solved_centrally(given.oracle, study, unsolved))
+        solvable = solved_centrally(given.oracle, study, unsolved)
+        found = judge(cuts, {case for case in solvable if lies_in_a_solved_island(given.program, study, case)})
     except (ValueError, Refused) as failure:
         found = Judgement(Counter({"failed runs": 1}), [str(failure)])
     shutil.rmtree(scratch)

@@ -47,6 +47,15 @@ def solved_centrally(oracle: Path, study: Path, cases: list[str]) -> set[str]:
     return {each.name for each in states if each.voltage is not None} & set(cases)
 
 
+def lies_in_a_solved_island(program: Path, study: Path, case: str) -> bool:
+    """Any other outage is `undetermined` by rule, whatever state it leaves."""
+    command = [str(word) for word in (program, study, "--areas", 1, "--only", case, "--audit", "all")]
+    return (
+        case == BASE
+        or "unstudied 1," not in subprocess.run(command, capture_output=True, text=True, check=False).stdout
+    )
+
+
 def by_case(cuts: dict[str, Verdicts]) -> dict[str, dict[str, str]]:
     """Each case's verdicts, by cut. A cut that refuses the base case has none on the outages."""
     cases = dict.fromkeys(case for verdicts in cuts.values() for case in verdicts)
