@@ -696,6 +696,7 @@
 - [One outage among small units made a snapshot late](hard-outages/one-outage-among-small-units-makes-a-snapshot-late.md)
 - [The oracle disputed a feeder's high root](hard-outages/oracle-disputes-a-feeders-high-root.md)
 - [The outage of two feeders was connected on the lower branch](hard-outages/outage-of-two-feeders-is-connected-on-the-lower-branch.md)
+- [Padded cases left solvable outages undetermined](hard-outages/padded-cases-leave-solvable-outages-undetermined.md)
 - [A neighbour's bus was rough beside its nose](hard-outages/rough-beside-a-neighbours-nose.md)
 - [Rough states break the curve](hard-outages/rough-states-break-the-curve.md)
 - [Rounding feigned a collapse on a steep curve](hard-outages/rounding-feigns-a-collapse-on-a-steep-curve.md)
