@@ -311,8 +311,10 @@ class OutageCurve {
     Shortcut shortcut = failure_ ? Shortcut{} : take_shortcut(plan);
     const Offer offer = co_await check_legs(plan, until);
     if (offer.fold) {
-      shortcut = offer.fold->keeps_first ? std::move(shortcut) : Shortcut{};
       alone_from_ = offer.fold->share;
+    }
+    if (offer.fold && !offer.fold->keeps_first) {
+      shortcut = {};
     }
     Sequel sequel;
     std::vector<Job<bool>> tests{[&](Coordinator& each) {
@@ -328,26 +330,14 @@ class OutageCurve {
     if (!passed.front() && ++broken_plans_ > 1 && starts_over_with_care()) {
       co_return true;
     }
-    if (passed.front() && sequel.may_be_off_curve && !lockstep_is_cheap() && !offer.fold &&
-        sequel.turn.share() > chain_.share() + 2 * continuation::last_state_clearance &&
-        !std::exchange(has_drawn_near_, true)) {
-      // From nearer, fewer limits lie on the way.
-      end_ = {};
-      failure_.reset();
-      goal_ = sequel.turn.share() - continuation::last_state_clearance;
-    } else if (passed.front() && (offer.fold || offer.expects_turn) && !sequel.turn.has_turn()) {
-      // It was misled, and the next plan is taken as it comes.
+    if (passed.front() && plans_again(offer, sequel)) {
       end_ = {};
       failure_.reset();
     } else if (!passed.front() || sequel.may_be_off_curve || (!sequel.turn.has_turn() && passes_by_its_turn())) {
       end_ = {};
       note_failure(chain_.share());
     } else if (sequel.turn.has_turn()) {
-      end_ = sequel.turn;
-      has_leapt_to_turn_ = true;
-      if (offer.fold) {
-        chain_.cut_at(end_.share() - continuation::last_state_clearance / 4);
-      }
+      take_turn(sequel.turn, offer);
       ends_at_turn ? note_failure(chain_.share()) : failure_.reset();
     } else if (!offer.is_borne_out) {
       end_ = {};
@@ -373,6 +363,30 @@ class OutageCurve {
       failure_.reset();
     }
     co_return true;
+  }
+
+  /// Whether another plan will do better than lockstep, though the offer's turn is missing or in doubt.
+  bool plans_again(const Offer& offer, const Sequel& sequel) {
+    if (!sequel.turn.has_turn()) {
+      // It was misled, and the next plan is taken as it comes.
+      return offer.fold || offer.expects_turn;
+    }
+    // From nearer, fewer limits lie on the way.
+    const bool is_far = sequel.turn.share() > chain_.share() + 2 * continuation::last_state_clearance;
+    if (!sequel.may_be_off_curve || !is_far || lockstep_is_cheap() || offer.fold ||
+        std::exchange(has_drawn_near_, true)) {
+      return false;
+    }
+    goal_ = sequel.turn.share() - continuation::last_state_clearance;
+    return true;
+  }
+
+  void take_turn(const CurveEnd& turn, const Offer& offer) {
+    end_ = turn;
+    has_leapt_to_turn_ = true;
+    if (offer.fold) {
+      chain_.cut_at(end_.share() - continuation::last_state_clearance / 4);
+    }
   }
 
   /// From afar, a search can leap over the first turn to one on the way back. A chain that has come near shows that.
