@@ -144,7 +144,8 @@ class FreeLists {
 };
 
 /// What outlasts a snapshot is mostly small. Among the long vectors, each such block would keep a huge page mapped.
-constexpr std::size_t most_bytes_in_first_heap = 8 << 10;
+/// This includes the blocks of a message's arena, which have 8 kB and a header.
+constexpr std::size_t most_bytes_in_first_heap = 9 << 10;
 constinit std::array<FreeLists, 2> heaps;
 constexpr std::uint8_t heap_of_long_vectors = 1;
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <array>
-#include <vector>
 
+#include "base/lasting.hpp"
 #include "solver/algebra/bordered_lu.hpp"
 
 #undef HWY_TARGET_INCLUDE
@@ -64,7 +64,7 @@ HWY_INLINE void eliminate(const Pattern& pattern, int slot, const int* slot_of, 
 }
 
 void eliminate_row(const Pattern& pattern, int row, int first_slot, int end_slot, Block* blocks) {
-  thread_local std::vector<int> slots_by_column;
+  thread_local LastingVector<int> slots_by_column;
   slots_by_column.resize(std::max<std::size_t>(slots_by_column.size(), pattern.node_count()));
   const std::span slot_of(slots_by_column);
   const int* columns = pattern.columns().data();

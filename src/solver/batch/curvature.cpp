@@ -37,7 +37,7 @@ void Curvature::compact() {
   const auto size_of = [](const Term& term) { return std::abs(term.side); };
   const auto end = sums.begin() + std::min<std::ptrdiff_t>(std::ssize(sums), batch::most_curvature_terms);
   std::ranges::nth_element(sums, end, std::greater{}, size_of);
-  terms_ = std::vector(sums.begin(), end);
+  terms_ = LastingVector<Term>(sums.begin(), end);
   size_pu_ = terms_.empty() ? 0 : size_of(std::ranges::max(terms_, {}, size_of));
 }
 

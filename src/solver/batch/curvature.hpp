@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "base/lasting.hpp"
 #include "solver/algebra/lane_array.hpp"
 
 namespace tieline::solver {
@@ -41,7 +42,7 @@ class Curvature {
     float side = 0;
   };
 
-  std::vector<Term> terms_;
+  LastingVector<Term> terms_;
   float size_pu_ = 0;
   double power_pu_ = 0;
 };

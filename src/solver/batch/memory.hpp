@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "base/lasting.hpp"
 #include "solver/batch/curvature.hpp"
 
 namespace tieline::solver {
@@ -37,7 +38,7 @@ class OutageMemory {
  private:
   struct Entry {
     Ties ties;
-    std::vector<float> corrections;
+    LastingVector<float> corrections;
     Solve solve;
   };
 
