@@ -10,6 +10,7 @@
 #include "node/host.hpp"
 #include "node/identity/certificates.hpp"
 #include "node/maintenance/backup.hpp"
+#include "node/runtime/large_blocks.hpp"
 #include "node/runtime/limits.hpp"
 #include "node/settings/layout.hpp"
 #include "round/solve_host.hpp"
@@ -115,7 +116,8 @@ Node::Node(NodeConfig config, store::RowsFailed rows_failed)
                 .place = {config_.backup_replicas, seat_file_.claim().seated_at}},
                {runtime_, *disk_, transport_->peers(), transport_->siblings()}) {
   replica_.rounds().host().spare_bytes = [this](double shares) {
-    return static_cast<double>(available_bytes()) * std::min(1.0, shares / config_.replicas_on_host);
+    return static_cast<double>(available_bytes()) * std::min(1.0, shares / config_.replicas_on_host) +
+           static_cast<double>(count_pages().free);
   };
   solver::limit_kept_reductions(available_bytes() / config_.replicas_on_host / 8);
   allow_writes_once_active();

@@ -18,9 +18,9 @@ constexpr PageCounts at_rest{.blocks = 20 * mb, .used = 40 * mb};
 
 TEST(HeapBound, KeepsWhatTheLastSnapshotNeededAndForgetsATurnAsCombiner) {
   HeapBound bound(1, plenty);
-  bound.note_snapshot(400 * mb, at_rest, plenty);
+  bound.note_snapshot(400 * mb, at_rest);
   EXPECT_GE(bound.kept_bytes(at_rest), 400 * mb);
-  bound.note_snapshot(60 * mb, at_rest, plenty);
+  bound.note_snapshot(60 * mb, at_rest);
   EXPECT_GE(bound.kept_bytes(at_rest), 60 * mb);
   EXPECT_LT(bound.kept_bytes(at_rest), 80 * mb);
 }
@@ -29,14 +29,15 @@ TEST(HeapBound, DoesNotGrowWithTheMemoryOfTheMachine) {
   for (const auto& [replicas, most_free] : {std::pair(1U, 2048 * mb), {4U, 512 * mb}, {42U, 128 * mb}}) {
     HeapBound bound(replicas, plenty);
     EXPECT_EQ(bound.kept_bytes(at_rest), at_rest.blocks + most_free);
-    bound.note_snapshot(5000 * mb, at_rest, plenty);
+    bound.note_snapshot(5000 * mb, at_rest);
     EXPECT_EQ(bound.kept_bytes(at_rest), at_rest.blocks + most_free);
   }
 }
 
 TEST(HeapBound, ShrinksWithTheMemoryThatIsLeft) {
   HeapBound bound(2, plenty);
-  bound.note_snapshot(1000 * mb, at_rest, 400 * mb);
+  bound.note_snapshot(1000 * mb, at_rest);
+  bound.note_available(400 * mb);
   EXPECT_EQ(bound.kept_bytes(at_rest), at_rest.blocks + 50 * mb);
 }
 
@@ -46,7 +47,7 @@ TEST(HeapBound, ExpectsAFirstSnapshotByTheModelAndWithinTheBound) {
   EXPECT_LT(bound.first_need_bytes(20'000, 0, at_rest), 200 * mb);
   EXPECT_GT(bound.first_need_bytes(20'000, 10'000, at_rest), 1000 * mb);
   EXPECT_EQ(bound.first_need_bytes(1'000'000, 10'000, at_rest), bound.kept_bytes(at_rest));
-  bound.note_snapshot(60 * mb, at_rest, plenty);
+  bound.note_snapshot(60 * mb, at_rest);
   EXPECT_EQ(bound.first_need_bytes(20'000, 10'000, at_rest), 0);
 }
 

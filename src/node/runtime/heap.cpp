@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <fstream>
+#include <memory>
+#include <utility>
 
 #include "node/runtime/block_cache.hpp"
 #include "node/runtime/large_blocks.hpp"
@@ -21,16 +23,16 @@ constexpr std::size_t parts_of_available = 4;
 
 }  // namespace
 
-HeapBound::HeapBound(unsigned replicas_on_host, std::size_t available_bytes)
-    : replicas_on_host_(replicas_on_host), most_free_bytes_(most_free_of(available_bytes)) {}
-
-std::size_t HeapBound::most_free_of(std::size_t available_bytes) const {
-  return std::min(std::max(free_bytes_of_a_machine / replicas_on_host_, free_bytes_of_a_replica),
-                  available_bytes / parts_of_available / replicas_on_host_);
+HeapBound::HeapBound(unsigned replicas_on_host, std::size_t available_bytes) : replicas_on_host_(replicas_on_host) {
+  note_available(available_bytes);
 }
 
-void HeapBound::note_snapshot(std::size_t peak_bytes, PageCounts now, std::size_t available_bytes) {
-  most_free_bytes_ = most_free_of(available_bytes);
+void HeapBound::note_available(std::size_t available_bytes) {
+  most_free_bytes_ = std::min(std::max(free_bytes_of_a_machine / replicas_on_host_, free_bytes_of_a_replica),
+                              available_bytes / parts_of_available / replicas_on_host_);
+}
+
+void HeapBound::note_snapshot(std::size_t peak_bytes, PageCounts now) {
   // Like snapshots differ by less than a quarter.
   level_bytes_ = std::min(peak_bytes + peak_bytes / 4, now.blocks + most_free_bytes_);
 }
@@ -86,7 +88,8 @@ void HeapKeeper::after_snapshot() {
     const auto next = std::make_shared<HeapBound>(bound_);
     const auto tidy = [next] {
       empty_block_cache();
-      next->note_snapshot(take_peak_of_pages(), count_pages(), available_bytes());
+      next->note_available(available_bytes());
+      next->note_snapshot(take_peak_of_pages(), count_pages());
       release_free_pages(next->kept_bytes(count_pages()));
       trim_c_heap(much_in_c_heap);
     };
@@ -99,6 +102,9 @@ void HeapKeeper::sweep() {
   constexpr auto short_gap = std::chrono::milliseconds(200);
   constexpr auto long_gap = std::chrono::milliseconds(1000);
   const PageCounts now = count_pages();
+  if (std::exchange(swept_bytes_, now.resident()) < now.resident()) {
+    bound_.note_available(available_bytes());
+  }
   const std::size_t kept_bytes = bound_.kept_bytes(now);
   if (now.free == 0 || now.resident() < kept_bytes + huge_page_bytes) {
     runtime_.after(long_gap, [this] { sweep(); });

@@ -17,17 +17,16 @@ class HeapBound {
  public:
   HeapBound(unsigned replicas_on_host, std::size_t available_bytes);
 
+  void note_available(std::size_t available_bytes);
   /// A snapshot has ended, which used `peak_bytes` of pages at once.
-  void note_snapshot(std::size_t peak_bytes, PageCounts now, std::size_t available_bytes);
+  void note_snapshot(std::size_t peak_bytes, PageCounts now);
   [[nodiscard]] std::size_t kept_bytes(PageCounts now) const;
   /// What the first snapshot of a model of that size is likely to need, as far as it may be kept. After that it is 0.
   [[nodiscard]] std::size_t first_need_bytes(std::size_t buses, std::size_t outages, PageCounts now) const;
 
  private:
-  [[nodiscard]] std::size_t most_free_of(std::size_t available_bytes) const;
-
   unsigned replicas_on_host_;
-  std::size_t most_free_bytes_;
+  std::size_t most_free_bytes_ = 0;
   std::optional<std::size_t> level_bytes_;  ///< Empty before the first snapshot.
 };
 
@@ -45,6 +44,7 @@ class HeapKeeper {
 
   Runtime& runtime_;
   HeapBound bound_;
+  std::size_t swept_bytes_ = 0;  ///< What was resident at the last sweep.
 };
 
 /// Of this process, without its files. 0 if the system does not say.
