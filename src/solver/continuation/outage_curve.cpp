@@ -340,18 +340,7 @@ class OutageCurve {
       take_turn(sequel.turn, offer);
       ends_at_turn ? note_failure(chain_.share()) : failure_.reset();
     } else if (!offer.is_borne_out) {
-      end_ = {};
-      const double share = plan.waypoints[offer.points.size()]->at.parameter;
-      // The next plan would be this very one.
-      if (failure_ == share && chain_.end().point == from.point) {
-        setbacks_ = most_setbacks;
-      }
-      note_failure(share);
-      alone_from_ = *failure_;
-      // With the equivalents of the new end, the owner sees its own turn better.
-      if (plan.turn.has_turn() && !lockstep_is_cheap() && !offer.states.empty() && setbacks_ <= most_replannings) {
-        failure_.reset();
-      }
+      note_failed_waypoint(plan, offer, from);
     } else if (offer.quiet_turn.beyond && !sequel.is_sought) {
       alone_from_ = chain_.share() + short_share;
       failure_.reset();
@@ -379,6 +368,22 @@ class OutageCurve {
     }
     goal_ = sequel.turn.share() - continuation::last_state_clearance;
     return true;
+  }
+
+  /// The chain ended at `from` before the offer.
+  void note_failed_waypoint(const Plan& plan, const Offer& offer, const CheckedPoint& from) {
+    end_ = {};
+    const double share = plan.waypoints[offer.points.size()]->at.parameter;
+    // The next plan would be this very one.
+    if (failure_ == share && chain_.end().point == from.point) {
+      setbacks_ = most_setbacks;
+    }
+    note_failure(share);
+    alone_from_ = *failure_;
+    // With the equivalents of the new end, the owner sees its own turn better.
+    if (plan.turn.has_turn() && !lockstep_is_cheap() && !offer.states.empty() && setbacks_ <= most_replannings) {
+      failure_.reset();
+    }
   }
 
   void take_turn(const CurveEnd& turn, const Offer& offer) {
