@@ -926,6 +926,7 @@
 - [A refusal turned from unreachable to late](snapshots/lone-refusal-turns-late.md)
 - [The lone survivor was blamed](snapshots/lone-survivor-is-blamed.md)
 - [One outage's search could cost the whole snapshot](snapshots/long-searches-make-far-snapshots-late.md)
+- [Lost combiners get a snapshot refused](snapshots/lost-combiners-get-a-snapshot-refused.md): Partly cured.
 - [Failing hubs got every center blamed](snapshots/lost-hubs-get-every-center-blamed.md)
 - [A low ID stayed pending past its deadline](snapshots/low-id-stays-pending-past-the-deadline.md)
 - [A new disk that was restarted while it waited extended a deadline](snapshots/new-disk-restarted-twice-extends-the-deadline.md)

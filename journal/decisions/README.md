@@ -204,6 +204,7 @@
 - [Standing in for an absent center](snapshots/standing-in-for-an-absent-center.md): What answers at the ties of a center that an advisory study does without?
 - [The equivalent is part of the solution](snapshots/the-equivalent-is-part-of-the-solution.md): Where does an estimate find the absent center's equivalent?
 - [What a failed replica cost](snapshots/what-a-failed-replica-cost.md): Why did one pause cost seconds on real machines, and not in the simulator?
+- [What the outages wait for](snapshots/what-the-outages-wait-for.md): On separate machines most cores idle during the outages. What do they wait for, and what can coordination gain?
 - [Where a refusal points](snapshots/where-a-refusal-points.md): How does a center find its one mistyped reading, with nothing crossing?
 - [Who is missing at the deadline](snapshots/who-is-missing-at-the-deadline.md): How does a refusal name exactly the centers at fault?
 
