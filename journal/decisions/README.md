@@ -155,13 +155,13 @@
 
 ## Runtime
 
-- [A bound on free pages](runtime/a-bound-on-free-pages.md): How many free pages does a replica keep, and which?
+- [A bound on free pages](runtime/a-bound-on-free-pages.md): How many free pages does a replica keep, which ones, and why was a first snapshot slow?
 - [A full machine](runtime/a-full-machine.md): Why does a snapshot seem to cost twice as much in the cluster as in one process?
 - [A heap on huge pages](runtime/a-heap-on-huge-pages.md): Where do the solver's long vectors come from?
 - [An agreed clock](runtime/an-agreed-clock.md): What does a replica with a wrong clock take for the time?
 - [Bytes and memory by design](runtime/bytes-and-memory-by-design.md): How does an outage stay within 5 MB, and why did a federation keep growing?
 - [The heap and the workers' priority](runtime/heap-and-worker-priority.md): Which allocator, and who yields to whom? *Partly superseded.*
-- [Keeping the heap](runtime/keeping-the-heap.md): When does a replica give its free pages back?
+- [Keeping the heap](runtime/keeping-the-heap.md): When does a replica give its free pages back? *Superseded.*
 - [One worker on one machine](runtime/one-worker-on-one-machine.md): What do three replicas cost above one, and how much of that is needed?
 - [Only an operator's start reads settings](runtime/only-an-operators-start-reads-settings.md): What may a restart that nobody chose put in force?
 - [Reductions that can be made again](runtime/reductions-that-can-be-made-again.md): Why did one outage take gigabytes among 40 centers, and what bounds the searches of a replica now?

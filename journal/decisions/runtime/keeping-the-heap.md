@@ -2,6 +2,8 @@
 
 > When does a replica give its free pages back?
 
+**Superseded** by [a bound on free pages](a-bound-on-free-pages.md).
+
 **Problem.** Page faults and trims took 0.12 of the solver's own time on `stitched-62k`, and 0.17 on `faults-65k`. A replica trimmed whenever 25 MB were free in
 a long snapshot, or 100 MB after one, and needed them again at once. The lanes' arrays came from `malloc` through Highway, so there were two heaps with a peak each, and
 glibc's trims brought its pages back 4 kB at a time.

@@ -25,7 +25,7 @@ The README lists these.
 | `pause-adds-over-a-fifth`, `large-studies-pass-the-cycle`, `relief-and-live-list-miss-their-times`, `estimate-comes-late` | They are times on real machines, and a timed test cannot pass on all |
 | `hundred-slows-in-its-last-snapshots`, `one-seal-comes-late`, `near-hub-as-combiner-delays-refusals`, `snapshots-slower-beside-reliefs`, `two-estimates-went-missing` | Each was seen once or twice, and did not repeat |
 | `relief-search-stops-short` | It showed in 3 of 2,300 random reliefs, whose seeds were not kept. The plan now says that its search ended |
-| `memory-of-many-ties-is-barely-bounded` | Searches now take turns for memory, but the run that took 35.8 GB has not been repeated |
+| `memory-of-many-ties-is-barely-bounded` | A sixth of its list [takes 0.3 GB a replica under a cap](../runtime/a-bound-on-free-pages.md#under-a-cap), and 0.7 at most. The whole run that took 35.8 GB has not been repeated |
 | `old-solution-gains-a-caution` | It needs a solution of 0.8.0 that is read across that release's activation |
 | `expired-detail-lingers-in-memory` | It lasts for at most 10 s, and the detail that is served is right. No test was tried |
 
