@@ -36,7 +36,6 @@ def test_switching_goes_on_until_hundreds_of_plants_have_settled(solve):
 
 
 def test_draws_that_get_nowhere_do_not_delay_a_refusal(solve):
-    """The canonical sequence took 325 exchanges before its trials, and now takes 110 in all."""
     (plain, usual), (opposed, longer) = (solve(capacitors, "--load-factor", 1.1) for capacitors in (0, 1))
     assert plain == opposed == "DIVERGED"
     assert longer - usual <= 150

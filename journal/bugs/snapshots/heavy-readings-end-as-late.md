@@ -48,6 +48,7 @@ In the French case 63 of 64 were.
 
 **Cost.** With the question about the reactances, the mean of 1,000 random base cases rose from 29.1 exchanges to 32.0, and from 0.47 MB to 0.68. Where switching settles in its sixth to twelfth round, that state is now published, and the relaxation's may have been another.
 
-**What remains.** The sequence still comes before the other searches, so it adds 50 to 110 exchanges to a refusal of that case.
+**What remains.** The sequence still comes before the other searches, which are longer among opposed plants too. With 2%, 10% and 50% more load that case is refused in 362, 188 and 300 exchanges,
+and without its capacitor in 196, 198 and 326. The middle one took 696 before these bounds. Between distant centers such a refusal can still be `late`.
 
 **Tests.** `tests/solver/test_opposed_plants_among_many.py`.
