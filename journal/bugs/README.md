@@ -68,6 +68,7 @@
 - [The borders choose between two reasons](base-case/borders-choose-between-two-reasons.md)
 - [The borders get a high root refused](base-case/borders-get-a-high-root-refused.md)
 - [One cut got a solvable feeder refused](base-case/borders-get-a-solvable-feeder-refused.md)
+- [The borders got a solvable snapshot refused](base-case/borders-get-a-solvable-snapshot-refused.md)
 - [The borders make a mild snapshot late](base-case/borders-make-a-mild-snapshot-late.md)
 - [Boundless unit fails the branch test](base-case/boundless-unit-fails-the-branch-test.md)
 - [A series capacitor across the border got a snapshot refused](base-case/capacitor-across-the-border-refused-again.md)
@@ -79,6 +80,7 @@
 - [A search that the clock had ended passed for a whole one](base-case/haste-publishes-a-solvable-island-as-unsolved.md)
 - [Idle buses got a base case refused](base-case/idle-buses-get-a-base-case-refused.md)
 - [An idle bus hid the lower branch](base-case/idle-midpoint-hides-the-lower-branch.md)
+- [A large base case could be refused before all searches had run](base-case/large-base-case-skips-searches.md)
 - [The search from the last solution could restart the fresh one](base-case/last-solution-restarts-the-fresh-search.md)
 - [One rule for accepting a root](base-case/low-root-published-and-kept.md)
 - [A low root with every plant at QMAX](base-case/low-root-with-every-plant-at-qmax.md)

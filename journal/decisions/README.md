@@ -10,6 +10,7 @@
 
 - [A cheaper test of the branch](base-case/a-cheaper-test-of-the-branch.md): What can be cut from the test of a base case's branch, without publishing anything untested?
 - [A base case of a million buses](base-case/a-million-buses.md): What fills the combiner's link among 8,000 ties, and what shows a root to be upper with a fifth of the bytes?
+- [An exchange fewer on ordinary days](base-case/an-exchange-fewer-on-ordinary-days.md): Why did Newton's method take four to nine exchanges on mild readings, and what is the least?
 - [Area factors and equivalents: a bordered block LU, not KLU](base-case/area-factors-and-equivalents.md): Why a bordered block LU, and not KLU?
 - [How a base case is solved](base-case/base-case-ladder.md): What is tried, and in what order, before a snapshot is refused? *Superseded.*
 - [The work before the first outage](base-case/before-the-first-outage.md): What can be cut from the time in which no outage is being solved?
@@ -22,8 +23,10 @@
 - [Opposed plants of the island](base-case/opposed-plants-of-the-island.md): How can a driver know whether the island has opposed plants, if each area sees only its own part?
 - [Pivoting from drawn limit states](base-case/pivoting-from-drawn-limit-states.md): Why did random switches refuse 97 base cases in a million, and what replaced them?
 - [Plants that switch, across borders](base-case/plants-that-switch.md): How is dQ/dV of all areas' plants tested, if no area may list them?
+- [Proving a deficit](base-case/proving-a-deficit.md): How can a base case end at once if an island's units cannot cover its load, without an area telling its totals?
 - [Refusing a base case sooner](base-case/refusing-sooner.md): Which searches does a base case without a solution still need, and what decides that, if not its size?
 - [Relaxing a base case](base-case/relaxing-a-base-case.md): Why was one solvable base case in 30 refused, and why did a closing breaker cost up to 70 exchanges?
+- [Short steps round the turns](base-case/short-steps-round-the-turns.md): How does a base case reach a state that lies past a turn of its reactive limits, in every cut and in few exchanges?
 - [The per-unit base](base-case/the-per-unit-base.md): What should tolerances be a share of, if not the file's base?
 - [Thousands of ties](base-case/thousands-of-ties.md): Why did a large case cut at random take so long?
 - [Which part survives](base-case/which-part-survives.md): How is the main part found without telling loads, whatever the borders?

@@ -420,11 +420,11 @@ BUGS = (
     Bug(
         "loads-disclosed-without-a-split",
         "src/solver/islands/base_driver.cpp",
-        "if (failures > 0) {",
+        "if (has_failure_) {",
         "if (energised_.size() == 1) {"
         "Survey needless(channel, precedence_); const std::vector<Part> twice(2, energised_[0]);"
         "co_await main_part(needless, twice);"
-        "} if (failures > 0) {",
+        "} if (has_failure_) {",
         (audit("Traffic.*"),),
     ),
     Bug(

@@ -117,6 +117,24 @@ TEST(CancellationLevel, EndsTheLastResortsOfAHopelessBaseCaseAndKeepsItsSuspect)
   EXPECT_LT(hurried->base_case.exchanges, whole->base_case.exchanges / 2);
 }
 
+TEST(CancellationLevel, RefusesNoBaseCaseBeforeNewtonsMethodHasBeenTriedFromFlatVoltages) {
+  for (const double growth : {30, 100, 1000}) {
+    grid::Grid grid = five_areas();
+    for (grid::Bus& bus : grid.buses) {
+      bus.qd_mvar *= growth;
+    }
+    bool has_flattened = false;
+    const Tap tap = [&](CenterId, peer::Question question, const peer::Answer&) {
+      for_each_question(question, [&](const peer::Question& each) {
+        has_flattened |= std::ranges::any_of(each.path().moves(), [](auto& move) { return move.newton().flattens(); });
+      });
+    };
+    const auto run = Federation(grid, {}, is_fully_cancelled({.tap = &tap})).solve_base();
+    EXPECT_EQ(run->base().refusal(), peer::REASON_DIVERGED) << growth;
+    EXPECT_TRUE(has_flattened) << growth;
+  }
+}
+
 // No haste ends such a search, and in a minor island the whole snapshot waits for it.
 TEST(ABaseCaseWithNoSolution, HasItsLaterSearchesBesideTheFirst) {
   synth::Options options;

@@ -457,7 +457,6 @@ def test_the_fast_path_weighs_a_lost_unit_whose_power_the_ties_show_in_part(prog
     audit(program, 1005020776, "--narrow-ranges", "--only", "generator-2")
 
 
-@open_bug("base-case-past-a-right-angle-is-refused")
 def test_a_base_case_is_solved_whose_only_solution_has_lines_past_a_right_angle(program):
     audit(program, 1005040099, "--feeders", "--outages", "0")
 

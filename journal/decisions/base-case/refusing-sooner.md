@@ -53,3 +53,6 @@ That is at 62. The same run ends `diverged` after 24.7 s, with two suspects. It 
 - A network with opposed plants still takes up to 700 exchanges. In the random ones, which are full of series capacitors, one base case in ten takes over 65. None of the large studies has such plants.
 - The curve from the model's voltages can wander for its 56 exchanges, as in the row with 62. Its root would come first, so the others wait for it.
 - Outages still wait for a minor island. They name the base result by its digest, which covers every island, so not waiting needs a result in two parts.
+
+**The last resorts side by side.** A collapse that limits make has a flat nose, so with many ties the upper twin, the long Newton and pivoting all ran, one after another. They now begin once the usual searches have ended in vain,
+and still count in their turn. Four Texas snapshots with no solution took 967 exchanges, 842 with the first two ahead, and 563 with all three, for the same bytes. That is 107 to 168 each, of which pivoting takes 80.

@@ -35,7 +35,7 @@ The README lists these.
 |---|---|
 | `rounds-of-trials-miss-a-root` | Both of its cases are solved now, each run alone: 1090140170 `branch-7`, and the base case of 1090140669. The rounds are unchanged, so others may fail |
 | `graft-leaves-solvable-outages-undetermined` | Graft 1005200027 of `case1888rte` has no `undetermined` outage now that each outage has its own budget |
-| `large-base-case-skips-searches` | `borders-get-a-solvable-snapshot-refused` was taken for its case, but has another cause |
+| `large-base-case-skips-searches` | `borders-get-a-solvable-snapshot-refused` was taken for its case, but had another cause. [Part of it](../../bugs/base-case/large-base-case-skips-searches.md) is cured |
 | `last-plant-touches-a-limit-after-a-line`, `span-hides-a-turn`, `small-plant-goes-to-a-limit-and-back`, `unchecked-claims-of-the-guards`, `spared-trial-read-may-not-read-back` | They come from reading the guards. Nobody has built a network that passes them wrongly |
 | `three-winding-table-is-unchecked` | No real file with such a table is at hand to compare with |
 | `eigen-is-built-two-ways` | It is harmless in every build that the project makes |

@@ -274,8 +274,8 @@ void step_along_curve(Interior& area, const peer::Move& move, Answer& answer) {
 /// just past a fold, and the driver tells by the whole determinant which kind it was.
 void follow_own_curve(Interior& area, const peer::Move& move, bool is_base_case, Answer& answer) {
   const std::span<const double> boundary = boundary_of(move);
-  const double oldest =
-      is_base_case ? continuation::answerer_refactor_distance : continuation::driver_refactor_distance;
+  constexpr double loosely = 0.02;  // On the way, old factors only slow the corrector.
+  const double oldest = move.stops_at_set_points() || !is_base_case ? continuation::driver_refactor_distance : loosely;
   const auto line = std::make_shared<const GivenBoundary>(area.boundary(), boundary);
   const auto start = std::make_shared<const Linearisation>(Position{area, area.boundary(), 0, line});
   const Leg leg = trace(
@@ -285,6 +285,10 @@ void follow_own_curve(Interior& area, const peer::Move& move, bool is_base_case,
               .passes_switchbacks = is_base_case});
   if (leg.end == Leg::arrived) {
     area = leg.last->at.area.value();
+    if (is_base_case && area.tangent().factors &&
+        !area.is_within(continuation::answerer_refactor_distance, *area.tangent().state)) {
+      area.drop_tangent();
+    }
   } else if (leg.end == Leg::nose) {
     area = leg.beyond->at.area.value();
     answer.mutable_boundary()->Assign(leg.beyond->at.boundary.begin(), leg.beyond->at.boundary.end());

@@ -3,9 +3,11 @@
 #include <limits>
 #include <map>
 
+#include "solver/continuation/base_findings.hpp"
 #include "solver/continuation/canonical_state.hpp"
 #include "solver/continuation/constants.hpp"
 #include "solver/continuation/early_search.hpp"
+#include "solver/continuation/flat_trial.hpp"
 #include "solver/continuation/headroom.hpp"
 #include "solver/continuation/loading.hpp"
 #include "solver/continuation/method.hpp"
@@ -30,38 +32,6 @@ constexpr int brief_textbook_exchanges = 20;
 constexpr Extent fallback_extent{.buses = std::numeric_limits<std::int64_t>::max(), .bytes = 1'000'000'000};
 /// Where the load is plainly too much, they mostly delay the refusal.
 constexpr Extent hopeless_extent{.buses = fallback_extent.buses, .bytes = 300'000'000};
-
-/// A curve that gets this far may have been ended by tangled limits, and not by the load.
-constexpr double nearly_whole_share = 0.9;
-
-double rank_as_base_case(const Candidate& candidate) {
-  const float sag = sag_of(candidate.point);
-  const double rank = rank_of(candidate);
-  return sag > 0 ? std::min(rank, 1.0) - sag : rank;
-}
-
-/// At such voltages the losses that pass the headroom are those of a collapse, and only a lucky search finds the root.
-bool has_sunk_past_headroom(const Candidate& root) {
-  constexpr double deepest_sag_pu = 0.25;
-  return root.reason == peer::REASON_SHORTFALL && sag_of(root.point) > deepest_sag_pu;
-}
-
-bool shows_nose(const Candidate& end) {
-  return !end.is_root() && end.reason != peer::REASON_UNDETERMINED;
-}
-
-/// The curve from no load ends before a tenth of the load, and is steep from its start. Limits and series capacitors
-/// also end it where there is a solution, but its first tangent then moves no X-node by over 0.06 pu.
-bool is_overwhelmed(const CheckedPoint& unloaded, const Candidate& end) {
-  constexpr double most_share = 0.1;
-  constexpr double least_move_pu = 0.15;
-  return shows_nose(end) && end.margin < most_share && unloaded->top_speed() > least_move_pu;
-}
-
-/// The curve has shown a nose at which the voltages run away.
-bool ends_steeply(const Candidate& end) {
-  return shows_nose(end) && end.point && end.point->top_speed() > continuation::steep_tangent;
-}
 
 class BaseCase {
  public:
@@ -129,6 +99,7 @@ class BaseCase {
     flat_relaxation,
     twin,
     headroom,
+    from_flat,
     brief_textbook,
     textbook,
     pivoting,
@@ -216,7 +187,9 @@ class BaseCase {
     bool searches = false;
     bool has_ended = false;
     bool is_warm_under_way = false;
-    WayRoundTurns way_round(start, is_tangled_);
+    is_start_far_ = !start || !(start->length_of(0) < continuation::farthest_start) || has_absurd_schedules(start);
+    // The steps are so few that they cannot come from afar.
+    WayRoundTurns way_round(is_start_far_ ? CheckedPoint{} : start, is_tangled_);
     const auto from_last_solution = [&](Channel& own) -> Task<bool> {
       while (!is_doubtful() || is_answer(best_) || !problem_.has_last_solution) {
         co_await own.pause();
@@ -241,7 +214,7 @@ class BaseCase {
     };
     std::vector<std::function<Task<bool>(Channel&)>> jobs;
     for (const Stage stage : {given_curve, given_relaxation, no_load_curve, loaded_curve, flat_relaxation, twin,
-                              headroom, brief_textbook, textbook, pivoting, regaining, loading}) {
+                              headroom, from_flat, brief_textbook, textbook, pivoting, regaining, loading}) {
       jobs.emplace_back([this, stage](Channel& own) { return search_ahead(own, stage); });
     }
     // `afresh` may wait for those before it, and must see their ends in the same turn. The last follows it as closely.
@@ -267,6 +240,9 @@ class BaseCase {
 
   /// Some make several attempts at once, which with many ties is too dear to risk in vain.
   [[nodiscard]] bool is_worth_running_ahead(Stage stage) const {
+    if (stage == from_flat && is_start_far_ && !problem_.parties->others.empty()) {
+      return !early_[stage].has_begun();
+    }
     if (!is_doubtful() || best_.is_sound() || early_[stage].has_begun()) {
       return false;
     }
@@ -275,6 +251,8 @@ class BaseCase {
         return has_few_ties();
       case twin:
         return (has_few_ties() || seems_to_need_last_resorts()) && coordinator_.lower_root() && !has_sought_twin_;
+      case from_flat:
+        return begun_->contains(Origin::no_load) && starts_steeply(begun_->at(Origin::no_load).start);
       case brief_textbook:
         return !is_tangled_ && (has_few_ties() || has_failed_);
       case textbook:
@@ -307,11 +285,14 @@ class BaseCase {
     scout.begun_ = begun_;
     scout.halves_of_plants_ = halves_of_plants_;
     scout.is_hopeless_ = is_hopeless_;
-    const CheckedPoint start = co_await scout.begin_stage(stage);
+    CheckedPoint start;
+    if (stage != from_flat) {
+      start = co_await scout.begin_stage(stage);
+    }
     if (stage == twin) {
       scout.lower_ = lower_ = coordinator_.lower_root();
     }
-    if (start) {
+    if (start || stage == from_flat) {
       co_await early_[stage].run_ahead(scout.coordinator_, scout.search(stage, start));
       note_early_ends();
     }
@@ -372,6 +353,8 @@ class BaseCase {
         return solve_from_above(coordinator_, lower_, std::move(start), base_tolerance);
       case headroom:
         return exhaust_headroom(coordinator_, std::move(start));
+      case from_flat:
+        return try_from_flat(coordinator_.channel(), problem_, base_tolerance, brief_textbook_exchanges);
       case brief_textbook:
       case textbook:
         coordinator_.set_budget(coordinator_.exchanges() +
@@ -441,11 +424,16 @@ class BaseCase {
       const Candidate end = co_await in_turn(headroom, start);
       has_run_out_ = end.reason == peer::REASON_SHORTFALL;
       if (end.reason == peer::REASON_COLLAPSE) {
-        has_run_out_ = co_await lacks_power_without_losses();
+        const CheckedPoint flat = co_await begin_at_flat();
+        has_run_out_ = co_await schedules_pass_headroom(coordinator_, flat);
       }
     }
     if (is_overwhelmed_ && !has_met_a_solution() && !must_restart()) {
-      give_up_hope();
+      const Candidate root = co_await in_turn(from_flat, {});
+      is_overwhelmed_ = !root.is_root();
+      if (is_overwhelmed_) {
+        give_up_hope();
+      }
     }
     // Pivoting finds the states that tangled limits hide, and takes a hundred exchanges to find none.
     const bool pivots = best_.is_sound() ? is_tangled_ : best_.is_root() || !(has_collapsed_ || is_overwhelmed_);
@@ -470,16 +458,11 @@ class BaseCase {
       const CheckedPoint unloaded = co_await begin_at_no_load();
       consider(co_await in_turn(loading, unloaded), Standing::implausible);
     }
-    co_return true;
-  }
-
-  Task<bool> lacks_power_without_losses() {
-    const CheckedPoint unloaded = co_await begin_at_no_load();
-    if (!unloaded) {
-      co_return false;
+    if (has_turned_implausibly_ && !best_.is_root() && !is_overwhelmed_) {
+      const CheckedPoint flat = co_await begin_at_flat();
+      consider(co_await load_under_slack_rule(coordinator_, flat, base_tolerance), Standing::implausible);
     }
-    const CheckedPoint flat = co_await begin_once(Origin::flat, unloaded->at, true);
-    co_return co_await schedules_pass_headroom(coordinator_, flat);
+    co_return true;
   }
 
   /// Once, as soon as any search has met a lower root.
@@ -585,6 +568,14 @@ class BaseCase {
     co_return co_await begin_at(Start::NO_LOAD);
   }
 
+  Task<CheckedPoint> begin_at_flat() {
+    const CheckedPoint unloaded = co_await begin_at_no_load();
+    if (!unloaded) {
+      co_return unloaded;
+    }
+    co_return co_await begin_once(Origin::flat, unloaded->at, true);
+  }
+
   /// First with all units sharing the imbalance: losses grow with the square of the load, and one
   /// reference bus could not take the difference on the way.
   Task<bool> follow_from_no_load() {
@@ -594,6 +585,7 @@ class BaseCase {
     }
     const Candidate loaded = co_await in_turn(no_load_curve, unloaded);
     has_shown_nose_ = shows_nose(loaded);
+    has_turned_implausibly_ = has_shown_nose_ && loaded.point && loaded.point.any(&Answer::implausible);
     is_overwhelmed_ = !has_come_near_ && is_overwhelmed(unloaded, loaded);
     // Near the whole load it takes both curves to show that, and no opposed plants.
     has_collapsed_ = ends_steeply(loaded) &&
@@ -682,8 +674,9 @@ class BaseCase {
   std::shared_ptr<std::map<Origin, Begun>> begun_ = std::make_shared<std::map<Origin, Begun>>();
   CheckedPoint lower_;  ///< The root whose twin is sought.
   std::ptrdiff_t halves_of_plants_ = 0;
-  bool is_tangled_ = false;  ///< The island has opposed plants, so the limits may hide states from every curve.
-  bool has_failed_ = false;  ///< In a way that a distant start alone does not explain.
+  bool is_tangled_ = false;    ///< The island has opposed plants, so the limits may hide states from every curve.
+  bool has_failed_ = false;    ///< In a way that a distant start alone does not explain.
+  bool is_start_far_ = false;  ///< That of the direct solve.
   bool has_sought_twin_ = false;
   bool has_run_sequence_ = false;  ///< The canonical one.
   bool has_met_implausible_root_ = false;
@@ -691,6 +684,7 @@ class BaseCase {
   bool has_come_near_ = false;      ///< On the curve from the given voltages. Then the one from no load proves nothing.
   bool has_ended_steeply_ = false;  ///< That curve.
   bool has_shown_nose_ = false;     ///< On the curve from no load.
+  bool has_turned_implausibly_ = false;  ///< That curve, as past a right angle.
   bool is_overwhelmed_ = false;
   bool has_collapsed_ = false;
   bool has_run_out_ = false;  ///< The headroom ends before the network gives way.

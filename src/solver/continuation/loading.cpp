@@ -32,4 +32,16 @@ Task<Candidate> load_in_lockstep(Coordinator& coordinator, CheckedPoint unloaded
   co_return co_await with_standing(coordinator, root);
 }
 
+Task<Candidate> load_under_slack_rule(Coordinator& coordinator, CheckedPoint flat, Tolerance tolerance) {
+  if (!flat) {
+    co_return Candidate{};
+  }
+  coordinator.set_budget(coordinator.exchanges() + continuation::lockstep_exchanges);
+  const Stretch loading = co_await follow_in_lockstep(coordinator, std::move(flat), tolerance);
+  if (!loading.has_arrived) {
+    co_return Candidate{};
+  }
+  co_return co_await with_standing(coordinator, candidate_at_root(loading.end.last));
+}
+
 }  // namespace tieline::solver

@@ -13,7 +13,7 @@ namespace tieline::solver {
 
 class WayRoundTurns {
  public:
-  /// `start` is that of the direct solve.
+  /// `start` is that of the direct solve, or null if it is no guide.
   WayRoundTurns(CheckedPoint start, bool has_opposed_plants)
       : start_(std::move(start)), has_opposed_plants_(has_opposed_plants) {}
 
