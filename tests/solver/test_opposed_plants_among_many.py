@@ -6,6 +6,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from open_bugs import open_bug, promised
 from verdicts import PUBLIC_CASES
 
 from harness.case import read_case, write_case
@@ -39,3 +40,10 @@ def test_draws_that_get_nowhere_do_not_delay_a_refusal(solve):
     (plain, usual), (opposed, longer) = (solve(capacitors, "--load-factor", 1.1) for capacitors in (0, 1))
     assert plain == opposed == "DIVERGED"
     assert longer - usual <= 150
+
+
+@open_bug("heavy-readings-end-as-late")
+def test_a_refusal_fits_in_the_round_trips_of_a_deadline_between_distant_centers(solve):
+    reason, exchanges = solve(1, "--load-factor", 1.02)
+    assert reason == "DIVERGED"
+    promised(exchanges * 0.2 < 30, f"{exchanges} exchanges")

@@ -20,7 +20,6 @@ The README lists these.
 
 | Bugs | Why |
 |---|---|
-| `heavy-readings-end-as-late` | The base cases of up to 700 exchanges are in unnamed random networks. The test of `borders-make-a-mild-snapshot-late` shows the same pivoting |
 | `narrow-links-never-finish-starting`, `lost-route-costs-more-than-twice`, `starved-replicas-refuse-and-blame`, `minority-fault-refuses-among-36-members` | They need dozens of real replicas, and show in some runs only |
 | `pause-adds-over-a-fifth`, `large-studies-pass-the-cycle`, `relief-and-live-list-miss-their-times`, `estimate-comes-late` | They are times on real machines, and a timed test cannot pass on all |
 | `hundred-slows-in-its-last-snapshots`, `one-seal-comes-late`, `near-hub-as-combiner-delays-refusals`, `snapshots-slower-beside-reliefs`, `two-estimates-went-missing` | Each was seen once or twice, and did not repeat |
