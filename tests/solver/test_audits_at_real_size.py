@@ -56,8 +56,9 @@ def test_trials_of_a_few_among_many_plants_show_no_collapse(program):
     audit(program, "--random", 1090160061, 1, "--only", "generator-1", *MANY_PLANTS, least_solved=1)
 
 
-@open_bug("unbroken-curve-is-not-connected")
-@pytest.mark.parametrize("seed", [1090160090, 1090160145])
+@pytest.mark.parametrize(
+    "seed", [1090160090, pytest.param(1090160145, marks=open_bug("unbroken-curve-is-not-connected"))]
+)
 def test_a_curve_is_connected_through_the_handovers_of_many_plants(program, seed):
     audit(program, "--random", seed, 1, "--only", "generator-1", *MANY_PLANTS, least_solved=2)
 

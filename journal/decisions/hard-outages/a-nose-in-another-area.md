@@ -39,6 +39,10 @@ The rest was built in three groups, and measured on the 28 curves. The last row 
 
 Nothing new decides a verdict. A fold only aims a plan. The turn is still two points of opposite sign that the review has renewed, and a leap to it takes the same test of limits as the secant's.
 
+**The answers.** The hard outages of three studies kept their verdicts. Of the 38 longest of 990305, four that were `undetermined` are collapses. The oracle took three of its collapses, two of them among those, and found their margins within 0.001.
+Among 13,171 padded cases, the oracle found one fault, as it had before. Five that were `undetermined` got verdicts, and two collapses became `undetermined`.
+Both lie on a staircase of narrow turns, on which the search beyond the first now gets further, and so is left in doubt.
+
 ## What failed, and wrong guesses
 
 | Tried | Result |

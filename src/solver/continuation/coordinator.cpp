@@ -540,7 +540,7 @@ Task<std::optional<std::vector<peer::LinkAnswer>>> Coordinator::ask_about_link(
 Task<bool> Coordinator::has_opposed_plants(CheckedPoint point, bool among_reached_lines) {
   const std::optional<Interior>& own = point->at.area;
   if (!point.any(&Answer::has_opposed_plants) &&
-      !(own && outage_ != OutageKey{} && may_have_opposed_plants(*own->problem().layout, own->network()))) {
+      (!own || outage_ == OutageKey{} || !may_have_opposed_plants(*own->problem().layout, own->network()))) {
     co_return false;
   }
   peer::ReactanceQuestion question;
