@@ -110,6 +110,8 @@ class Coordinator {
   [[nodiscard]] bool was_cut_short() const { return traffic_->was_cut_short || is_overworked(); }
   /// What it has worked so far no longer counts.
   void renew_work() { traffic_->work.cpu_us = traffic_->work.bytes = 0; }
+  /// Nor does it that an area has failed on a path which it had to follow anew.
+  void forget_lost_paths() { traffic_->was_cut_short = was_hurried(); }
   /// The deadline has denied a question to some coordinator of this solve.
   [[nodiscard]] bool was_hurried() const { return *was_hurried_; }
 

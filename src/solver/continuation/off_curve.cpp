@@ -89,6 +89,7 @@ class SearchOffCurve {
 
   /// Gives the best root.
   Task<Candidate> run(Coordinator& coordinator) {
+    was_curve_cut_short_ = coordinator.was_cut_short();
     coordinator.leave_curve();
     coordinator.conclude_only_on_demand();
     // A root that the curve leads to past a narrow turn comes before any other.
@@ -96,8 +97,8 @@ class SearchOffCurve {
     const Parties& parties = *coordinator.parties();
     is_wide_ = parties.is_small() || (is_in_doubt() && parties.has_few_plants());
     std::vector<Job<Candidate>> jobs = first_searches(parties);
-    // In a large island the others are dear, and the descent seldom leaves them anything to find.
-    const bool waits = !is_wide_ && !is_astray();
+    // The descent seldom leaves the others anything to find, and only a small island does not feel their cost.
+    const bool waits = !parties.is_small() && !is_astray() && !(is_wide_ && is_tangled_);
     std::vector<Candidate> found;
     if (waits) {
       found = co_await in_parallel(coordinator, std::exchange(jobs, {}));
@@ -105,10 +106,6 @@ class SearchOffCurve {
     std::ranges::copy(further_searches(parties), std::inserter(jobs, jobs.begin()));
     std::ranges::copy(co_await in_parallel(coordinator, std::move(jobs), is_nearest),
                       std::inserter(found, found.begin()));
-    // The others only propose, so the bound on work may end them and leave the verdict. Threads would race to it.
-    if (!parties.is_large() && (descent_.has_collapsed || std::ranges::any_of(found, is_solution))) {
-      coordinator.renew_work();
-    }
     Candidate best;
     for (const Candidate& each : found) {
       best = each.is_sound() && (!best.point || rank(each) > rank(best)) ? each : best;
@@ -120,10 +117,12 @@ class SearchOffCurve {
     }
     const bool may_lose_control =
         !is_wide_ && !is_at_root() && rests_on_few_plants(is_alone(end_.last) ? last_state_ : end_.furthest());
+    excuse_proposals(coordinator, best);
     if (!is_solution(best) && (coordinator.has_lost_voltage_control() || may_lose_control)) {
       const Regained regained = co_await search_for_voltage_control(coordinator, start_, outage_tolerance);
       best = regained.root.is_sound() && (!best.point || is_solution(regained.root)) ? regained.root : best;
-      lacks_any_root_ = regained.is_thorough && !best.point && !is_tangled_;
+      lacks_any_root_ = regained.is_thorough && !best.point && !is_tangled_ && !coordinator.was_cut_short();
+      excuse_proposals(coordinator, best);
     }
     // Of a turn and the end of the headroom, the first decides. A narrow turn on the way does not count.
     co_return is_solution(best) || !end_.has_turn() ? best : narrowly_short_;
@@ -186,6 +185,20 @@ class SearchOffCurve {
 
   [[nodiscard]] bool is_in_doubt() const {
     return is_astray() || is_tangled_ || is_flat() || may_be_narrow() || has_overwhelmed_group(*start_.point);
+  }
+
+  /// The further searches only propose, so the bound on work may end them and leave the verdict. Threads would race to
+  /// that bound. A root that could not be tested leaves a doubt only if there is no other.
+  void excuse_proposals(Coordinator& coordinator, const Candidate& best) const {
+    if (coordinator.parties()->is_large() || was_curve_cut_short_) {
+      return;
+    }
+    if (descent_.has_collapsed || is_solution(best)) {
+      coordinator.renew_work();
+    }
+    if (is_solution(best)) {
+      coordinator.forget_lost_paths();
+    }
   }
 
   Task<Candidate> go_down(Coordinator& coordinator) {
@@ -432,6 +445,7 @@ class SearchOffCurve {
   std::atomic<bool> is_turn_disputed_ = false;
   /// Some plant holds its voltage in every ordinary root, and none that might has led to one.
   bool lacks_any_root_ = false;
+  bool was_curve_cut_short_ = false;
   Descent descent_;
   std::optional<Candidate> nearest_;
   Candidate narrowly_short_;
