@@ -652,6 +652,7 @@
 - [A turn on another piece of the curve](hard-outages/a-turn-on-another-piece-of-the-curve.md)
 - [A margin was that of a turn on the way back](hard-outages/a-turn-on-the-way-back.md)
 - [The borders choose between a collapse and a solution](hard-outages/borders-choose-between-collapse-and-a-solution.md)
+- [The borders leave a collapse undetermined](hard-outages/borders-leave-a-collapse-undetermined.md)
 - [The borders left a public outage undetermined](hard-outages/borders-leave-a-public-outage-undetermined.md)
 - [The borders turn every shortfall undetermined](hard-outages/borders-turn-shortfalls-undetermined.md)
 - [A collapse at the very end hides a state](hard-outages/collapse-at-the-very-end-hides-a-state.md)

@@ -4,8 +4,6 @@ import re
 import subprocess
 import sys
 
-from open_bugs import open_bug, promised
-
 from bench.cuts.judge import judge, unsolved_in_every_cut
 from bench.solver_audit import ROOT
 
@@ -21,11 +19,8 @@ def audit(program, folder, *words):
     return faults
 
 
-@open_bug("borders-leave-a-collapse-undetermined")
 def test_strained_public_cases_have_one_verdict_in_every_cut(program, tmp_path):
-    faults = audit(program, tmp_path, 73_900_000, 6, "small")
-    assert [each for each in faults if not re.search(r": ((collapse|undetermined) in \w+(, |$)){4}$", each)] == []
-    promised(faults == [], faults)
+    assert audit(program, tmp_path, 73_900_000, 6, "small") == []
 
 
 def test_a_strained_import_has_one_verdict_in_every_cut(program, shared_cases, tmp_path):

@@ -137,7 +137,6 @@ def test_many_ties_hide_no_turn_among_tangled_limits(program):
     audit(program, "--kept", case, "--only", "generator-13", "--padded", least_solved=1)
 
 
-@open_bug("padded-cases-leave-solvable-outages-undetermined")
 def test_a_padded_outage_that_only_a_draw_solves_is_solved(program):
     case = KEPT / "only-the-lottery-finds-it/500336.m"
     audit(program, "--kept", case, "--only", "generator-10", "--padded", least_solved=2)

@@ -9,6 +9,6 @@ Only an area that follows a path anew can do so. We take it that the searches' m
 
 **Wrong guesses.** We suspected `is_adrift`, which is not set there. Then we blamed the bound on the outage's work, since it ends in the same mark. Renewing that work changed nothing.
 
-**Cure.** A root that could not be tested should leave a doubt only if there is no other solution. That belongs to the rule that searches which only propose leave the verdict alone, in `off_curve.cpp`.
+**Cure.** A root that could not be tested now leaves a doubt only if there is no other solution, in all but large islands. That belongs to the rule that searches which only propose leave the verdict alone, in `off_curve.cpp`.
 
 **Test.** `test_a_padded_outage_that_only_a_draw_solves_is_solved` in `tests/solver/test_audits_at_real_size.py`.

@@ -736,7 +736,8 @@ Task<CheckedPoint> Coordinator::ask(Position position, Request request, Answer o
   // An area that has not been asked has not said what it holds. Of those that are assumed, a few might lose their hold.
   // Far down a collapse all plants are at their limits, and that shows nothing.
   const bool descends = request.move && std::isinf(request.move->curve().slight_pu());
-  if (!descends && !point.any(&Answer::holds_voltage) && equivalents_at(point->at).holding_areas() <= relaxation::few_plants &&
+  if (!descends && !point.any(&Answer::holds_voltage) &&
+      equivalents_at(point->at).holding_areas() <= relaxation::few_plants &&
       std::ranges::all_of(point.others(), [](const auto& area) { return area->path != nullptr; })) {
     traffic_->has_lost_voltage_control = true;
   }

@@ -17,6 +17,8 @@ namespace {
 constexpr double shortest_reach_pu = 0.01;
 constexpr double longest_reach_pu = 0.08;
 constexpr double aimed_miss = 0.3;
+/// On a flat curve it is shorter, and covers no more of the outage than this.
+constexpr double longest_share = 0.3;
 /// Where the voltages move faster than this, a step hardly changes the share, and the first may be longer.
 constexpr double steep_speed = 1;
 constexpr double first_steep_reach_pu = 0.03;
@@ -26,8 +28,9 @@ constexpr int most_cuts = 3;
 constexpr int most_corrections = 3;
 constexpr int most_exchanges = 24;
 
-/// A curve that is going back has collapsed at this share, or this far from the last state. If the plants' switches no
-/// longer settle, the third is far enough: on public networks, those that come forward again do so within 0.04 pu.
+/// A curve that is going back has collapsed at this share, unless it is still as short as a switchback, or this far
+/// from its turn. If the plants' switches no longer settle, the third is far enough: on public networks, those that
+/// come forward again do so within 0.04 pu.
 constexpr double least_share = -0.25;
 constexpr double collapsed_depth_pu = 0.3;
 constexpr double hopeless_depth_pu = 0.08;
@@ -54,6 +57,7 @@ class Descender {
   Descender(const CheckedPoint& from, const CheckedPoint& start, const CurveEnd& end)
       : first_(from),
         settled_(from),
+        forward_sign_(end.last->sign),
         first_speed_(start->top_speed()),
         reach_pu_(end.last->top_speed() > steep_speed ? first_steep_reach_pu : shortest_reach_pu) {}
 
@@ -87,7 +91,7 @@ class Descender {
   [[nodiscard]] const std::vector<CheckedPoint>& felt() const { return felt_; }
 
  private:
-  [[nodiscard]] bool recedes_at(const CheckedPoint& point) const { return point->sign != first_->sign; }
+  [[nodiscard]] bool recedes_at(const CheckedPoint& point) const { return point->sign != forward_sign_; }
 
   /// The outage has sunk the voltages at its first speed, so what they might gain is worth that much of it.
   void note_if_felt(const CheckedPoint& here) {
@@ -107,7 +111,7 @@ class Descender {
   void fit_reach_to(const CheckedPoint& here) {
     const bool has_turned = here->sign != settled_->sign;
     const double moved_pu = distance_between(settled_->at, here->at) / seen_;
-    const bool has_come_back = corrections_ > 0 && !has_turned && moved_pu < reach_pu_ / 10;
+    const bool has_come_back = corrections_ > 0 && !has_turned && moved_pu < reach_pu_ / 3;
     // A step may leap back over the turn that the last has passed.
     if ((has_turned && steps_since_a_turn_ < 2) || has_come_back) {
       cut_reach(has_come_back ? reach_pu_ : std::min(reach_pu_, moved_pu));
@@ -125,16 +129,22 @@ class Descender {
       fit_reach_to(here);
       note_if_felt(here);
     }
+    reach_pu_ = std::min(reach_pu_, std::max(shortest_reach_pu / 4,
+                                             std::max(longest_share, -here->at.parameter) * here->top_speed() / seen_));
     settled_ = here;
     corrections_ = 0;
     const double depth_pu = distance_between(first_->at, here->at) / seen_;
     const double share = here->nearest_parameter();
-    const bool has_closed = descent_.has_receded && deepest_pu_ > 4 * shortest_reach_pu && depth_pu < shortest_reach_pu;
+    const bool has_closed = !recedes_at(here) && share > lowest_share_ + longest_share &&
+                            lowest_share_ < first_->at.parameter - longest_share &&
+                            depth_pu < std::min(shortest_reach_pu, deepest_pu_ / 2);
+    lowest_share_ = std::min(lowest_share_, share);
     deepest_pu_ = std::max(deepest_pu_, depth_pu);
     descent_.has_receded =
         descent_.has_receded || (recedes_at(here) && share < first_->at.parameter - continuation::margin_accuracy);
-    descent_.has_collapsed = has_closed || (recedes_at(here) && share < least_share) ||
-                             (depth_pu > collapsed_depth_pu && (recedes_at(here) || share < first_->at.parameter));
+    descent_.has_collapsed =
+        has_closed || (recedes_at(here) && share < least_share && deepest_pu_ > continuation::longest_switchback) ||
+        (depth_pu > collapsed_depth_pu && (recedes_at(here) || share < first_->at.parameter));
     steps_at_the_root_ = here->at.parameter == 1 ? steps_at_the_root_ + 1 : 0;
     return !descent_.has_collapsed && steps_at_the_root_ <= continuation::most_corrections &&
            (felt_.empty() || vicinity_of(*first_.point) == nullptr);
@@ -142,7 +152,7 @@ class Descender {
 
   /// At a `length` of 0 it only leads back to the curve.
   Task<CheckedPoint> step_from(Coordinator& coordinator, CheckedPoint from, double length) {
-    CurveStep step = step_onward(*from.point, first_->sign, seen_ * reach_pu_, 1);
+    CurveStep step = step_onward(*from.point, forward_sign_, seen_ * reach_pu_, std::max(1.0, -from->at.parameter));
     step.length = length;
     step.reach = reach_pu_;
     step.until = step.share > 0 ? 1 : -std::numeric_limits<double>::infinity();
@@ -154,10 +164,12 @@ class Descender {
 
   CheckedPoint first_;
   CheckedPoint settled_;  ///< The last point that lay near the curve.
+  int forward_sign_;
   double first_speed_;
   double reach_pu_;
   double seen_ = 1;  ///< Where another area's buses give way, the driver sees this part of their move.
   double deepest_pu_ = 0;
+  double lowest_share_ = 1;
   int corrections_ = 0;
   int cuts_ = 0;
   int steps_since_a_turn_ = 2;
@@ -167,13 +179,13 @@ class Descender {
 };
 
 /// Whether the island's curve passes near those points of the owner's, and no further on. That takes one exchange.
-Task<bool> bear_out(Coordinator& coordinator, CheckedPoint last_state, std::span<const CheckedPoint> points) {
+Task<bool> bear_out(Coordinator& coordinator, CheckedPoint from, std::span<const CheckedPoint> points) {
   coordinator.set_budget(coordinator.exchanges() + 1);
   std::vector<Job<bool>> jobs;
   for (const CheckedPoint& point : points) {
     jobs.emplace_back([&](Coordinator& each) -> Task<bool> {
       Position position = point->at;
-      position.condition = last_state->at.condition;
+      position.condition = from->at.condition;
       const CheckedPoint checked = co_await each.check(std::move(position));
       const double gain = checked ? checked->nearest_parameter() - point->nearest_parameter() : 0;
       co_return checked &&
@@ -201,18 +213,20 @@ Task<Descent> descend(Coordinator& coordinator, CheckedPoint start, CheckedPoint
       co_return descent;
     }
   }
-  if (!last_state.others().empty() && !end.is_plain_elsewhere) {
-    Descender own(alone(last_state), start, end);
+  // A long step over a turn at a limit would be corrected back to where it began.
+  const CheckedPoint from = end.beyond && !is_alone(end.beyond) ? end.beyond : last_state;
+  if (!from.others().empty() && !end.is_plain_elsewhere) {
+    Descender own(alone(from), start, end);
     const Descent descent = co_await run_alone(coordinator, own);
     bool stands = !descent.root.point && own.felt().empty();
     if (descent.has_collapsed && !stands) {
-      stands = co_await bear_out(coordinator, last_state, own.felt());
+      stands = co_await bear_out(coordinator, from, own.felt());
     }
     if (stands) {
       co_return descent;
     }
   }
-  Descender whole(last_state, start, end);
+  Descender whole(from, start, end);
   co_return co_await whole.run(coordinator);
 }
 

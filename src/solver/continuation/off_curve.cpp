@@ -98,7 +98,7 @@ class SearchOffCurve {
     is_wide_ = parties.is_small() || (is_in_doubt() && parties.has_few_plants());
     std::vector<Job<Candidate>> jobs = first_searches(parties);
     // The descent seldom leaves the others anything to find, and only a small island does not feel their cost.
-    const bool waits = !parties.is_small() && !is_astray() && !(is_wide_ && is_tangled_);
+    const bool waits = !parties.is_small() && !is_astray() && !(is_wide_ && may_have_other_curves());
     std::vector<Candidate> found;
     if (waits) {
       found = co_await in_parallel(coordinator, std::exchange(jobs, {}));
@@ -161,8 +161,7 @@ class SearchOffCurve {
       // If the turn is only two plants that hand over, links may lead past it.
       return due_among({{is_in_doubt() && !descent_.has_receded, switchbacks}});
     }
-    const bool may_switch_back = is_tangled_ && !is_steeper(end_, steepest_switchback_tangent);
-    if ((is_below && parties.is_large()) || (descent_.has_collapsed && !may_switch_back)) {
+    if ((is_below && parties.is_large()) || (descent_.has_collapsed && !may_have_other_curves())) {
       return {};
     }
     const bool may_go_on = has_ended && (is_in_doubt() || is_wide_);
@@ -181,6 +180,12 @@ class SearchOffCurve {
   [[nodiscard]] bool is_astray() const {
     return !starts_upper_ || !(is_short_ || is_collapse_) || !end_.furthest().any(&Answer::holds_voltage) ||
            end_.last.any(&Answer::implausible) || (is_alone(end_.last) && last_state_.any(&Answer::implausible));
+  }
+
+  /// Plants that work against each other, or against themselves, allow states that no descent passes.
+  [[nodiscard]] bool may_have_other_curves() const {
+    return (is_tangled_ && (is_wide_ || !is_steeper(end_, steepest_switchback_tangent))) ||
+           has_overwhelmed_group(*start_.point);
   }
 
   [[nodiscard]] bool is_in_doubt() const {
