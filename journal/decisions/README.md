@@ -134,6 +134,7 @@
 
 ## Network
 
+- [A full link is no failed replica](network/a-full-link-is-no-failed-replica.md): With no fault at all, `areas-70k` took 1,300 replicas for silent in each snapshot, and did a third of its hard outages twice. Congestion is now judged for a whole center.
 - [A lossy link](network/a-lossy-link.md): What does 5% packet loss at one center cost, and what would lessen that?
 - [After a cut](network/after-a-cut.md): Why was a replica silent for seconds on a network that had healed?
 - [Bytes and queues on a wide-area link](network/bytes-and-queues-on-a-wide-area-link.md): Where does the time go when links are slow?

@@ -258,7 +258,7 @@ bool Calls::hopeless(const Running& call) const {
 
 bool Calls::late(const Running& call) {
   if (call.call_kind == CallKind::waiting || call.legs.size() > 1 || call.legs.front().leaving || hedge_credit_ < 1 ||
-      call.is_among_many() || context_.has_one_worker(call.center)) {
+      call.is_among_many() || context_.has_one_worker(call.center) || liveness_.congested(call.center)) {
     return false;
   }
   // A batch is dear, so it is doubled only when there is nothing else to do.

@@ -14,8 +14,9 @@ constexpr Duration burst_span = std::chrono::milliseconds(300);
 
 }  // namespace
 
-Distances::Distances(const Context& context, std::function<bool(ReplicaId)> trusted, std::function<Duration()> margin)
-    : context_(context), trusted_(std::move(trusted)), margin_(std::move(margin)) {
+Distances::Distances(const Context& context, const Congestion& congestion, std::function<bool(ReplicaId)> trusted,
+                     std::function<Duration()> margin)
+    : context_(context), congestion_(congestion), trusted_(std::move(trusted)), margin_(std::move(margin)) {
   for (const ReplicaId replica : context.membership.replicas()) {
     peers_[replica];
   }
@@ -25,10 +26,10 @@ bool Distances::surely_distant(ReplicaId replica) const {
   return peers_.at(replica).strikes >= strikes_until_sure;
 }
 
-// Replicas on one machine have the same links.
+// Replicas on one machine have the same links, and behind a congested one each trails the others in turn.
 bool Distances::trails_its_center(ReplicaId replica, Duration delay) const {
   const Duration margin = margin_() + peers_.at(replica).queued;
-  if (delay <= margin || context_.has_one_worker(replica.center)) {
+  if (delay <= margin || context_.has_one_worker(replica.center) || !congestion_.is_ruled_out(replica.center)) {
     return false;
   }
   const Center& center = context_.membership.at(replica.center);

@@ -3,6 +3,7 @@
 #include <boost/container/flat_map.hpp>
 #include <functional>
 
+#include "messaging/congestion.hpp"
 #include "messaging/context.hpp"
 
 namespace tieline::messaging {
@@ -25,7 +26,8 @@ class Distances {
   };
 
   /// `margin` gives the delay that is not worth moving work for.
-  Distances(const Context& context, std::function<bool(ReplicaId)> trusted, std::function<Duration()> margin);
+  Distances(const Context& context, const Congestion& congestion, std::function<bool(ReplicaId)> trusted,
+            std::function<Duration()> margin);
 
   /// It has been silent or late several times, and no reply has been in time since.
   [[nodiscard]] bool distant(ReplicaId replica) const { return peers_.at(replica).distant; }
@@ -52,6 +54,7 @@ class Distances {
   [[nodiscard]] bool trails_its_center(ReplicaId replica, Duration delay) const;
 
   const Context& context_;
+  const Congestion& congestion_;
   std::function<bool(ReplicaId)> trusted_;
   std::function<Duration()> margin_;
   boost::container::flat_map<ReplicaId, Peer> peers_;

@@ -69,7 +69,8 @@ Liveness::Liveness(const Context& context, Outbox& outbox)
     : context_(context),
       outbox_(outbox),
       strain_(context.deadline),
-      distances_(context, std::bind_front(&Liveness::trusted, this), [this] {
+      congestion_(context),
+      distances_(context, congestion_, std::bind_front(&Liveness::trusted, this), [this] {
         // Where all are near, a delay is more likely a wait for a core, perhaps at a hub.
         return (context_.peers.reaches_far() ? scheduling_allowance : least_patience()) + queueing();
       }) {
@@ -399,6 +400,10 @@ void Liveness::look_for_strain(ReplicaId replica, Duration waited) {
 void Liveness::heard(ReplicaId replica) {
   Peer& peer = peers_.at(replica);
   peer.heard_at = context_.runtime.now();
+  if (peer.waiting_since && !peer.reported && !peer.was_down &&
+      peer.heard_at - *peer.waiting_since > with_retransmission(round_trips_.at(replica.center))) {
+    congestion_.note_late_reply(replica);
+  }
   if (peer.waiting_since && (silent(replica) || nearly_exhausts(peer.heard_at - *peer.waiting_since,
                                                                 patience(replica.center), least_patience()))) {
     distances_.revived(replica, peer.heard_at - *peer.waiting_since);
@@ -723,6 +728,9 @@ void Liveness::tick(Duration stalled, Duration idle) {
 }
 
 void Liveness::rest() {
+  if (outbox_.has_progressed()) {
+    congestion_.note_end_of_snapshot();
+  }
   load_ = 0;
   queued_probes_.clear();
   all_watched_at_ = Instant::min();
@@ -751,11 +759,13 @@ Duration Liveness::period_while_silent(ReplicaId replica) const {
   return peer.starting ? longest : std::min(usual * std::ssize(silent_), longest);
 }
 
-// A crowd's messages share their queues. So a silence says little until a later probe has come back.
+// A crowd's messages share their queues. So a silence says little until a later probe has come back, and
+// behind a congested link not even then.
 bool Liveness::may_be_queued(ReplicaId replica, Instant sent_at) const {
+  const Duration waited = context_.runtime.now() - sent_at;
   return ledger::crowd_of(peers_.size()) > 1 && replica.center != context_.self.center && outbox_.connected(replica) &&
-         last_answered_sent_at_ < sent_at &&
-         context_.runtime.now() - sent_at < std::min(4 * patience(replica.center), context_.deadline / 8);
+         waited < context_.deadline / 8 &&
+         (congested(replica.center) || (last_answered_sent_at_ < sent_at && waited < 4 * patience(replica.center)));
 }
 
 bool Liveness::is_followed_up(ReplicaId replica) const {

@@ -10,6 +10,7 @@
 #include <span>
 #include <vector>
 
+#include "messaging/congestion.hpp"
 #include "messaging/distances.hpp"
 #include "messaging/outbox.hpp"
 #include "messaging/probe_queue.hpp"
@@ -69,6 +70,8 @@ class Liveness {
   [[nodiscard]] bool gone(ReplicaId replica) const;
   /// Silent on a crowded machine, and not yet for long enough to begin its batches again.
   [[nodiscard]] bool worth_awaiting(ReplicaId replica) const;
+  /// See Congestion.
+  [[nodiscard]] bool congested(CenterId center) const { return congestion_.reaches(center); }
   /// It lately lost a race with a sibling, or declined work.
   [[nodiscard]] bool lagging(ReplicaId replica) const;
   /// Whether `replica` has replied since `silent` stopped. If not, their center or the way to it may be the cause.
@@ -210,6 +213,7 @@ class Liveness {
   const Context& context_;
   Outbox& outbox_;
   Strain strain_;
+  Congestion congestion_;
   Distances distances_;
   ProbeQueue queued_probes_;
   boost::container::flat_map<ReplicaId, Peer> peers_;

@@ -53,6 +53,7 @@ class Outbox {
 
   void note_progress() { progressed_at_ = context_.runtime.now(); }
   void note_progress_elsewhere(Instant at) { progressed_elsewhere_at_ = std::max(at, progressed_elsewhere_at_); }
+  [[nodiscard]] bool has_progressed() const { return progressed_at_ != Instant::min(); }
   /// The time since this replica last gave or got a result, but at most the time since `start`.
   [[nodiscard]] Duration idle_since(Instant start) const {
     return context_.runtime.now() - std::max(start, progressed_at_);
