@@ -4,6 +4,8 @@ import re
 import subprocess
 import sys
 
+from open_bugs import open_bug, promised
+
 from bench.cuts.judge import judge, unsolved_in_every_cut
 from bench.solver_audit import ROOT
 
@@ -11,7 +13,7 @@ from bench.solver_audit import ROOT
 def audit(program, folder, *words):
     """Gives the faults, once it is sure that outages were compared."""
     programs = "--program", program.path.with_name("solve_study"), "--oracle", program.path.with_name("central_states")
-    command = sys.executable, "-m", "bench.cuts", *words, *programs, "--out", folder, "--outages", 20, "--processes", 2
+    command = sys.executable, "-m", "bench.cuts", *programs, "--out", folder, "--outages", 20, "--processes", 2, *words
     result = subprocess.run([str(word) for word in command], cwd=ROOT, capture_output=True, text=True, check=False)
     faults = re.findall(r"^FAULT.*", result.stdout, re.M)
     assert result.returncode == bool(faults), result.stderr
@@ -21,6 +23,12 @@ def audit(program, folder, *words):
 
 def test_strained_public_cases_have_one_verdict_in_every_cut(program, tmp_path):
     assert audit(program, tmp_path, 73_900_000, 6, "small") == []
+
+
+@open_bug("borders-leave-a-collapse-undetermined")
+def test_a_collapse_in_one_center_is_one_among_forty(program, tmp_path):
+    faults = audit(program, tmp_path, 73_100_017, 1, "case_ACTIVSg500", "--outages", 30)
+    promised(faults == [], faults)
 
 
 def test_a_strained_import_has_one_verdict_in_every_cut(program, shared_cases, tmp_path):
