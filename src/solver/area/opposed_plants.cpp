@@ -37,6 +37,7 @@ std::vector<bool> lines_reached(const Network& network, const State& from, const
   constexpr double least_felt_current_pu = 0.02;
   const auto step_at = [&](Node node) { return Complex(to.vm[node] - from.vm[node], to.va[node] - from.va[node]); };
   std::vector<bool> reached;
+  reached.reserve(network.lines.size());
   for (const Line& line : network.lines) {
     reached.push_back(std::abs(series_admittance(line) * (step_at(line.from) - step_at(line.to))) >=
                       least_felt_current_pu);
