@@ -501,6 +501,7 @@
 - [An importer that was killed at a new model could not restart](files/importer-killed-at-a-new-model-cannot-restart.md)
 - [After a restore, a running importer had every export refused](files/importer-never-registers-a-model-that-a-restore-lost.md)
 - [The importer outlived SIGTERM](files/importer-outlives-sigterm.md)
+- [Infeed taps ran away, and kept a shunt from moving](files/infeed-taps-run-away-and-block-a-shunt.md)
 - [A tie was lost with its namesake](files/last-of-two-like-ties-is-no-tie.md)
 - [An overload that an IIDM file allows for 60 s is published with 0 s allowed](files/last-step-of-a-limit-ladder-allows-no-time.md)
 - [A breaker that a later SSH opens stays closed, if the model was read as buses and branches](files/later-ssh-opens-a-breaker-that-stays-closed.md)
@@ -597,9 +598,11 @@
 - [A non-member's plant of 6 MW carried 90](files/small-plant-abroad-carries-a-pocket.md)
 - [One small unit got a fed area's exports refused](files/small-unit-gets-a-fed-area-refused.md)
 - [A solar plant makes a cut-off feeder the main part](files/solar-plant-makes-a-cut-off-feeder-the-main-part.md)
+- [A solved position between two steps was rounded](files/solved-tap-between-steps-is-rounded.md)
 - [Solved tap positions are passed over](files/solved-tap-positions-are-passed-over.md)
 - [A center with a second line to one boundary point cannot import its file](files/spare-line-at-a-boundary-point-refuses-the-center.md)
 - [Losing the spur to a small unit blacked out a fed area](files/spur-to-a-small-unit-blacks-out-a-fed-area.md)
+- [A left-over SV overrode the tap of a newer SSH](files/stale-sv-overrides-a-newer-tap.md)
 - [Closing a converter's breaker got every snapshot refused](files/stop-line-moves-a-terminal.md)
 - [A study closes a line to an outsider in vain](files/study-closes-an-outer-line-in-vain.md)
 - [A .sub file for transfer studies was refused](files/sub-file-with-participation-is-refused.md)

@@ -2,6 +2,7 @@
 
 import cmath
 import math
+import re
 import subprocess
 from pathlib import Path
 
@@ -43,6 +44,35 @@ def test_a_shunt_stands_where_a_power_flow_can_have_moved_it(read, count, regula
     model = read(with_solved_sections(count, regulates))
     assert int(model.row("shunt", "Cap")["position"]) == taken
     assert bool(model.lists("solved", "Cap")) == (count != 1)
+
+
+def test_a_solved_position_between_steps_is_interpolated(read):
+    stated = with_solved_sections(1.6).set("Cap", of("ShuntCompensator", sections=1.6), "SSH")
+    row = read(with_solved_sections(1.6)).row("shunt", "Cap")
+    assert row == read(stated).row("shunt", "Cap") and float(row["b_mvar"]) == pytest.approx(-20)
+
+
+@pytest.mark.parametrize(
+    ("year", "needs", "taken"),
+    [
+        (None, ["SSH"], 2),
+        (None, ["EQ"], 2),
+        (2099, ["SSH"], 2),
+        (None, ["EQ", "EarlierSSH"], 1),
+        (2001, ["SSH"], 1),
+        (2001, [], 1),
+        (2099, [], 1),
+    ],
+)
+def test_an_sv_of_another_state_moves_no_device(read, year, needs, taken):
+    case = with_solved_sections(2)
+    files, name = case.files(), f"{case.country}_SV.xml"
+    links = "".join(f'<md:Model.DependentOn rdf:resource="urn:uuid:{case.country}{each}"/>' for each in needs)
+    text = re.sub("<md:Model.DependentOn[^>]*>", "", files[name]).replace("</md:FullModel>", f"{links}</md:FullModel>")
+    files[name] = re.sub(r"scenarioTime>\d{4}", f"scenarioTime>{year}", text) if year else text
+    model = read(packed(files), own=True)
+    assert int(model.row("shunt", "Cap")["position"]) == taken
+    assert bool(model.lists("another state", name)) == (taken == 1)
 
 
 def test_a_feed_follows_the_solved_position_on_one_model(program, tmp_path):
@@ -91,6 +121,28 @@ def test_the_taps_of_a_non_members_infeeds_step(program, tmp_path):
             source_pu = abs(before) / 2 * ratio / (ratio - steps * 0.2 / 32)
             assert settled["buses"][0]["vm_pu"] == pytest.approx(behind(source_pu, 0.05, 1 + 0.512j), abs=1e-4)
         assert sum("registered" in line for line in watcher.said) == 1
+
+
+def test_the_taps_of_infeeds_with_fixed_flows_leave_the_voltage_to_a_shunt(program, tmp_path):
+    """With a plant of its own the center is no pocket, so the taps can move nothing in it."""
+    infeeds = fed_from_above(1.0)
+    case = changed(infeeds, "load", "pl=200 ql=60") | network(
+        bus=["ibus=1 baskv=230 ide=3 area=2 vm=1.02", "ibus=2 baskv=110", "ibus=3 baskv=110 ide=2"],
+        generator=[f"ibus={bus} pg=100 pt=600 pb=0 vs=1.02" for bus in (1, 3)],
+        acline=[f"ibus=3 jbus=2 ckt='{circuit}' xpu=0.15" for circuit in (1, 2)],
+        swshunt=["ibus=2 modsw=1 vswhi=1.01 vswlo=0.99 n1=4 b1=10"],
+    )
+    (first := tmp_path / "first.raw").write_bytes(export := raw(solved(program, tmp_path, case)))
+    with founded(program, tmp_path, {"own": first}, by_area=True, settings=["--settle"]) as centers:
+        replica, watcher = centers["own"]
+        submitted(watcher.take("1.raw", export))
+        assert replica.outcome(1)["state"] == "published"
+        base = replica.get(path := "/v1/solutions/1/area")
+        key = next(row["key"] for row in base["contingencies"] if row["id"].startswith("L-"))
+        instant, settled = (replica.get(f"{path}?contingency={key}&stage={each}") for each in ("instant", "settled"))
+    assert instant["buses"][0]["vm_pu"] < 0.99 < settled["buses"][0]["vm_pu"]
+    taps = [row for row in settled["devices"] if row["name"].startswith("T-")]
+    assert [(row["status"], row["position"] - row["base_position"]) for row in taps] == [("held", 0)] * 2
 
 
 def polar_of(bus):

@@ -24,6 +24,23 @@ bool is_bounded(Band band) {
   return std::isfinite(band.low) || std::isfinite(band.high);
 }
 
+/// By node: it is hidden, has one line, and nothing can hold its voltage. So is a boundary that keeps its flow.
+std::vector<bool> loose_ends_of(const Network& network) {
+  std::vector<int> attached(network.node_count());
+  for (const Line& line : network.lines) {
+    ++attached[line.from];
+    ++attached[line.to];
+  }
+  for (const Unit& unit : network.units) {
+    attached[unit.bus] += unit.running || !unit.is_outsider ? 1 : 0;
+  }
+  std::vector<bool> is_loose(attached.size());
+  for (Node bus = 0; bus < network.bus_count(); ++bus) {
+    is_loose[bus] = network.buses[bus].hidden && attached[bus] == 1;
+  }
+  return is_loose;
+}
+
 class WatchFinder {
  public:
   WatchFinder(const grid::Grid& grid, const grid::Movables& movables, const Network& network,
@@ -111,6 +128,15 @@ class WatchFinder {
            std::ranges::adjacent_find(steps, differ) != steps.end();
   }
 
+  /// A ratio then moves only the voltage of the loose end, and not that of `bus`.
+  [[nodiscard]] bool ends_loose(const Line& line, Node bus) {
+    if (is_loose_.empty()) {
+      is_loose_ = loose_ends_of(network_);
+    }
+    return rule::islands_tell_what_is_live(network_.rules) &&
+           ((is_loose_[line.from] && line.from != bus) || (is_loose_[line.to] && line.to != bus));
+  }
+
   void add_tap(std::int32_t row, const grid::TapChanger& changer) {
     const int site = changer.regulates ? movables_.branch_of(changer.branch) : no_row;
     if (!may_be_live(site) || reaches_neighbour(row, site)) {
@@ -121,7 +147,7 @@ class WatchFinder {
     if (changer.controls == grid::TapControl::voltage) {
       const Node end = changer.at_to_end ? line.to : line.from;
       watch.bus = changer.regulated_bus == no_row ? end : movables_.bus_of_node(changer.regulated_bus);
-      if (!is_lit(watch.bus) || watch.bus >= network_.bus_count()) {
+      if (!is_lit(watch.bus) || watch.bus >= network_.bus_count() || ends_loose(line, watch.bus)) {
         return;
       }
       sides = sides ? sides : std::make_shared<const TransformerSides>(grid_, movables_);
@@ -155,6 +181,7 @@ class WatchFinder {
   const Network& network_;
   std::span<const Complex> voltages_;
   std::set<grid::TableRow> switched_in_;  ///< The lines and shunts that some scheme puts in.
+  std::vector<bool> is_loose_;            ///< By node, once a tap has asked.
 };
 
 }  // namespace

@@ -35,6 +35,7 @@ USUAL = {
     "ExternalNetworkInjection.referencePriority": False,
 }
 """Likewise, unless it had the value that its absence means."""
+POSITIONS = "SvTapStep", "SvShuntCompensatorSections"
 
 
 def _of(profiles: list[Profile], *kinds: str) -> list[Profile]:
@@ -42,11 +43,15 @@ def _of(profiles: list[Profile], *kinds: str) -> list[Profile]:
 
 
 def _union(profiles: list[Profile]) -> Objects:
+    _refuse_rivals(profiles)
+    return profiles[0].objects if len(profiles) == 1 else Objects.union(each.objects for each in profiles)
+
+
+def _refuse_rivals(profiles: list[Profile]) -> None:
     """Owners may each describe what they share, such as a base voltage. But a network has one file of each kind."""
     for one, other in combinations(profiles, 2):
         if one.kind == other.kind and (one.objects != other.objects or (one.kind == "SSH" and one.time != other.time)):
             refuse(f"{one.name} and {other.name} are two {one.kind} files for the same objects", _rivals(one, other))
-    return profiles[0].objects if len(profiles) == 1 else Objects.union(each.objects for each in profiles)
 
 
 def _rivals(one: Profile, other: Profile) -> list[str]:
@@ -131,10 +136,11 @@ class Export:
         known = earlier.equipment if earlier and changed <= {"TP"} else None
         equipment = known if known and not changed else Equipment.of(lasting, known)
         # Where the voltages are only the solver's start, those that came with the equipment serve.
-        solved = _union(
-            [each for each in _of(profiles, "SV") if needs_voltages or changed or not each.is_only_solution()]
-        )
-        objects = equipment.objects.in_state(solved, hypothesis)
+        solutions = [each for each in _of(profiles, "SV") if needs_voltages or changed or not each.is_only_solution()]
+        _refuse_rivals(solutions)
+        left_over = [each for each in solutions if _is_left_over(each, hypotheses, profiles + lasting)]
+        solved = (each.objects.without(*POSITIONS) if each in left_over else each.objects for each in solutions)
+        objects = equipment.objects.in_state(*solved, hypothesis)
         is_solved = needs_voltages and _has_voltages(objects, brings_topology=bool(_of(profiles, "TP")))
 
         needs = {need for each in hypotheses for need in each.needs}
@@ -158,10 +164,21 @@ class Export:
 
         times = {each.name: each.time for each in hypotheses if each.time}
         remarks = listed("objects of the SSH that the EQ lacks, left out", strangers)
+        outdated = (each.name for each in left_over if len(each.objects.of(*POSITIONS)))
+        remarks += listed("SV files for another state than the SSH, whose positions are left out", outdated)
         if len(set(times.values())) > 1:
             remarks += listed("SSH files for unlike times, of which the earliest counts", times)
         time = min(times.values(), default=None)
         return cls(equipment, objects, time, remarks, lasting, hypothesis, is_linked, open_within, is_solved)
+
+
+def _is_left_over(solution: Profile, hypotheses: list[Profile], known: list[Profile]) -> bool:
+    """By its header, an SV is not the solution of these. It need not name its SSH, and an exporter may reuse an ID."""
+    named = [each for each in hypotheses if each.id in solution.needs]
+    times, time = [each.time for each in named or hypotheses if each.time], solution.time
+    if time and times and (time < min(times) if named else time not in times):
+        return True
+    return not named and not solution.needs <= {each.id for each in known}
 
 
 def _has_voltages(objects: Objects, brings_topology: bool) -> bool:

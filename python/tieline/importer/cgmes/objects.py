@@ -93,6 +93,11 @@ class Objects:
             whole._take(state)
         return whole
 
+    def without(self, *classes: str) -> Objects:
+        """The same objects, less the attributes that these classes define."""
+        values = {key: values for key, values in self.values.items() if key.partition(".")[0] not in classes}
+        return Objects(self.classes, values, contradicted=self.contradicted)
+
     def _take(self, other: Objects) -> None:
         self.contradicted += other.contradicted
         for attribute, values in other.values.items():
