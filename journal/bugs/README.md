@@ -657,6 +657,7 @@
 - [The borders choose between a collapse and a solution](hard-outages/borders-choose-between-collapse-and-a-solution.md)
 - [The borders leave a collapse undetermined](hard-outages/borders-leave-a-collapse-undetermined.md)
 - [The borders left a public outage undetermined](hard-outages/borders-leave-a-public-outage-undetermined.md)
+- [The borders leave an outage among remote condensers undetermined](hard-outages/borders-leave-remote-condensers-undetermined.md): Still open.
 - [The borders turn every shortfall undetermined](hard-outages/borders-turn-shortfalls-undetermined.md)
 - [A collapse at the very end hides a state](hard-outages/collapse-at-the-very-end-hides-a-state.md)
 - [A collapse is called a shortfall](hard-outages/collapse-is-called-a-shortfall.md)
@@ -1146,6 +1147,7 @@
 - [A study fired a scheme on the false flows beyond the span](studies/study-fires-a-scheme-on-false-flows.md)
 - [A study judged changes by the curve](studies/study-judges-changes-by-the-curve-and-not-the-snapshot.md)
 - [A study said that an unassessed outage had a solution](studies/study-says-an-unassessed-outage-had-a-solution.md)
+- [A study says `diverged` for a shortfall](studies/study-says-diverged-for-a-shortfall.md): Still open.
 - [A study said "none" beside a neighbour's new violations](studies/study-says-none-beside-a-neighbours-violations.md)
 - [A study took a file that was cut off](studies/study-takes-a-cut-off-file.md)
 - [A study took a file that was cut inside a number](studies/study-takes-a-file-cut-inside-a-number.md)

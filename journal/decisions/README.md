@@ -265,6 +265,7 @@
 - [A second reading of the tests changed since 6a32d80](testing/second-reading-of-changed-tests.md)
 - [A second reading of changed tests and new bounds](testing/second-reading-of-controls-and-speed.md): A second reading of the tests and bounds changed since 14755bd
 - [A second reading of spans, anchors and the moved tests](testing/second-reading-of-spans-and-anchors.md): Do the shortcuts that came after `f227f93` keep the verdicts right, and are the tests as strict as before?
+- [A second reading of the limits on the effort of collapses](testing/second-reading-of-the-effort-of-collapses.md): Is the rise of a test's limits wholly the cost of the descent?
 - [A second reading of the tests that the last cures changed](testing/second-reading-of-the-last-cures.md): Was the old test or oracle wrong, and is the new one as strict?
 - [Separate machines](testing/separate-machines.md): What does a snapshot take when each center has its own cores, 40 ms and 100 Mbit/s from the others?
 - [The speed of 0.10.0](testing/speed-of-0-10-0.md): Where real centers wait, how far that is from the limit, and what fewer round trips gained beside 0.9.0.

@@ -19,6 +19,7 @@ That is what the main island takes, or one more. The bytes of `faults-65k` fall 
 **One reason everywhere.** Whether the proof succeeds depends on the cut, since each area's part must cover its losses. A study may not ask at all, since its user could search with the bit, and an area refuses the question there.
 A network that gives way before its headroom ends was `diverged`, so with the proof alone the borders, and a study, would have given another reason. The cure needs no new field. At flat voltages no power flows,
 so the linear model there is the balance without losses. If the schedules pass the headroom in that model and in the model's own start, the reason is `shortfall` with or without the proof.
+A study sees that only within its neighbours' spans. Beyond them it is `unbalanced`, or [still `diverged`](../../bugs/studies/study-says-diverged-for-a-shortfall.md) before the first solution.
 
 **Rejected.** The model's linear estimate alone as the reason: an absurd reactive load feigns losses in it. The flat model as the proof: taps and shifts make it inexact, and a proof ends the search.
 
