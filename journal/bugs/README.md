@@ -335,6 +335,8 @@
 - [Settling lit the part that had gone dark](controls/settling-lights-the-dark-part.md)
 - [The slack stayed put when a scheme started or stopped the largest unit](controls/slack-ignores-a-schemes-unit.md)
 - [A standby DC line with swapped limits was published out of balance](controls/standby-dc-line-with-swapped-limits.md)
+- [A condenser that regulates another island keeps a part alive after an outage](controls/stray-condenser-keeps-a-part-after-an-outage.md)
+- [A plant that regulates another island left a pocket unsolved](controls/stray-unit-unsolves-a-pocket-by-the-cut.md)
 - [Tap steps the wrong way after the outage](controls/tap-steps-the-wrong-way-after-the-outage.md)
 - [Overlapping tap tables of one reactance are refused](controls/tap-tables-of-one-reactance-are-refused.md)
 - [Trigger in MW ignores a reverse flow](controls/trigger-in-mw-ignores-a-reverse-flow.md)
@@ -380,6 +382,7 @@
 - [`--area` misjudges the flow through three windings](files/area-import-misjudges-the-flow-through-three-windings.md)
 - [An automatic split cut at a rated switch](files/automatic-split-cuts-at-a-rated-switch.md)
 - [A line with a blank circuit is no tie after an upgrade](files/blank-circuit-loses-its-tie-in-an-upgrade.md)
+- [The borders can move a feeder's bound by a step](files/borders-step-a-feeders-bound.md)
 - [A border switched off the load at a bay](files/borders-switch-off-a-boundarys-load.md)
 - [Two injections at a boundary point count as none, and a disconnected one counts](files/boundary-injections-are-lost-or-invented.md)
 - [A CGMES 3 boundary file that declares the equipment profile makes every exchange 0 MW](files/boundary-set-under-the-equipment-profile-loses-all-exchanges.md)
@@ -465,6 +468,7 @@
 - [An estimator's mismatches register a model each cycle](files/estimators-mismatches-register-a-model-each-cycle.md)
 - [An export from a fast clock was never submitted](files/export-from-a-fast-clock-is-never-submitted.md)
 - [An export from before the first file brought its topology back](files/export-older-than-the-first-file-brings-its-topology-back.md)
+- [A pocket that exports hid the overload of its second line](files/exporting-pocket-hides-an-overload.md)
 - [An extended ward made real power](files/extended-ward-makes-real-power.md)
 - [A far end's shunt registers a model at each step of a tap](files/far-shunt-registers-a-model-at-each-tap-step.md)
 - [A fault was traced through a disconnected line](files/fault-spreads-through-a-disconnected-line.md)
@@ -483,6 +487,7 @@
 - [Idle members are refused if their file is rounded the wrong way](files/idle-members-are-refused-by-rounding.md)
 - [Members whose units all stand at zero are refused](files/idle-members-leave-no-slack.md)
 - [An idle namesake displaces a live tie](files/idle-namesake-displaces-a-live-tie.md): With `--area`, if ties share a circuit identifier and one of lower impedance is added or left out, even an idle one, a live tie can become a fixed load, or every snapshot is refused.
+- [An idle pocket could not get its losses](files/idle-pocket-lacks-its-losses.md)
 - [A unit that stood still got every export refused](files/idle-unit-gets-every-export-refused.md)
 - [An area whose units all stand at zero is refused](files/idle-units-leave-no-slack.md)
 - [An IIDM compensator that is off makes its last reactive setpoint](files/iidm-compensator-that-is-off-makes-reactive-power.md)
@@ -826,6 +831,7 @@
 - [Solutions were not in full precision](results/solutions-lost-digits.md)
 - [Upgrade hides a published violation](results/upgrade-hides-a-published-violation.md)
 - [After an upgrade, an outage read back on a twin root](results/upgrade-reads-an-old-outage-on-a-twin-root.md)
+- [`verify` faulted a scheme that passed over a dark load](results/verify-fails-a-scheme-that-skips-a-dark-load.md)
 - [A read moved a weak feeder off its exact state](results/weak-feeder-state-is-inexact.md)
 - [Losses left out what is lost at units](results/what-is-lost-at-units.md)
 

@@ -21,6 +21,7 @@ using Phasor = std::complex<double>;
 
 constexpr double same_voltage_pu = 1e-4;
 constexpr double weight_of_flow = 1000;
+constexpr double least_weight_mw = 10'000;
 constexpr int members = 3;
 
 /// Each boundary is a line to a node of its own, after the members' nodes.
@@ -71,7 +72,7 @@ void add_boundaries(Pocket& pocket, Feed feed, Dice& dice) {
       }
       far.held_pu = std::abs(voltage);
     }
-    far.pmax_mw = far.held_pu > 0 ? -weight_of_flow * drawn_mw : 0;
+    far.pmax_mw = far.held_pu > 0 ? std::max(-weight_of_flow * drawn_mw, least_weight_mw) : 0;
     pocket.nodes.push_back(far);
     pocket.lines.push_back(line);
   }
@@ -267,6 +268,7 @@ class Reference {
       }
       const double lack_pu = sent_pu(anchor).real() - wanted_pu(anchor).real();
       slack_pu_ += lack_pu;
+      share_out(slack_pu_);
       if (std::abs(lack_pu) < 1e-8) {
         std::vector<double> vm_pu(state_.inner);
         std::ranges::transform(std::span(voltages_).first(vm_pu.size()), vm_pu.begin(),
@@ -292,23 +294,29 @@ class Reference {
     }
     const double sum = std::accumulate(shares_.begin(), shares_.end(), 0.0);
     std::ranges::transform(shares_, shares_.begin(), [&](double weight) { return weight / sum; });
+    rooms_pu_.assign(shares_.size(), std::numeric_limits<double>::infinity());
     for (const int node : lit_) {
       if (rule == SlackRule::shared && node >= state_.inner && shares_[node] > 0) {
-        bound_pu_ = state_.nodes[node].room_mw / 100 / shares_[node];
-      } else {
-        own_share_ += shares_[node];
+        rooms_pu_[node] = state_.nodes[node].room_mw / 100;
       }
     }
   }
 
-  /// The boundaries reach their bounds together, and the pocket's own units give the rest.
-  [[nodiscard]] double slack_at(int node) const {
-    if (slack_pu_ <= bound_pu_) {
-      return shares_[node] * slack_pu_;
+  /// Raises the level until those that are not at their bounds give the rest.
+  void share_out(double slack_pu) {
+    level_pu_ = slack_pu;
+    for (std::size_t pass = 0; pass < lit_.size(); ++pass) {
+      double rest_pu = slack_pu;
+      double free_share = 0;
+      for (const int node : lit_) {
+        rest_pu -= slack_at(node);
+        free_share += slack_at(node) < rooms_pu_[node] ? shares_[node] : 0;
+      }
+      level_pu_ += free_share > 0 ? rest_pu / free_share : 0;
     }
-    const bool is_own = node < state_.inner && shares_[node] > 0;
-    return shares_[node] * (bound_pu_ + (is_own ? (slack_pu_ - bound_pu_) / own_share_ : 0));
   }
+
+  [[nodiscard]] double slack_at(int node) const { return std::min(shares_[node] * level_pu_, rooms_pu_[node]); }
 
   [[nodiscard]] Phasor wanted_pu(int node) const {
     return (state_.nodes[node].pg_mw - state_.nodes[node].load_mva) / 100.0 + slack_at(node);
@@ -350,8 +358,8 @@ class Reference {
   std::vector<int> lit_;
   std::vector<double> shares_;
   double slack_pu_ = 0;
-  double bound_pu_ = std::numeric_limits<double>::infinity();  ///< The slack at which they do.
-  double own_share_ = 0;
+  double level_pu_ = 0;
+  std::vector<double> rooms_pu_;
 };
 
 struct Tally {

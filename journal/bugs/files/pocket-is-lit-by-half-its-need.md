@@ -18,7 +18,7 @@ members, the driver asks for the load and the flows, and sends one factor. Solut
 | Equal weights, as before | A small feeder would reach its bound in ordinary outages, with the same effect |
 
 So the weights go by the flows, and the bound is apart from them. I took that to leave the cut no say in any state. But once the feeders are at their bounds,
-the pocket's own units give the rest. So the factor goes in steps of √2, and the cut matters only within 3% of the edge of a step.
+the pocket's own units give the rest. So the factor goes in steps of √2, and the cut matters only [within 3% of the edge of a step](borders-step-a-feeders-bound.md).
 
 **Cost.** Two more exchanges in a base case with such a pocket among members. The loss of the greater of two very unequal infeeds may be a false
 `shortfall`, until the model states a range. Such feeders no longer share equally. A lone one still replaces the pocket's own generation, and the

@@ -24,6 +24,10 @@ constexpr double most_of_share = 2.5;
 constexpr double trickle_mw = 0.01;
 /// Those without a range share the slack by their flows, and far ahead of the pocket's own units.
 constexpr double weight_of_flow = 1000;
+/// An idle one is no weaker for that. It weighs as a unit without limits does.
+constexpr double least_weight_mw = 10'000;
+/// Of the reactive power of a shunt, what the lines lose in carrying it.
+constexpr double loss_of_mvar = 0.01;
 
 /// Where its owner has stated that the balance is found.
 bool is_first_reference(const Bus& bus) {
@@ -53,7 +57,13 @@ Supply supply_of(const Bus& bus) {
   return {.has_prime_mover = is_first_reference(bus),
           .surplus_mw = -drawn_mw,
           .spare_mw = -drawn_mw,
-          .drawn_mw = std::max(drawn_mw + bus.infeed_mw, 0.0)};
+          .drawn_mw = std::max(drawn_mw + bus.infeed_mw, 0.0) + loss_of_mvar * std::abs(bus.bs_mvar)};
+}
+
+/// In its iron, and by its charging current. A pocket needs that even while all its loads rest.
+double idle_loss_pu(const Circuit& circuit) {
+  const std::complex<double> shunt_pu = circuit.shunt_pu(true) + circuit.shunt_pu(false);
+  return circuit.in_service ? std::max(shunt_pu.real() + circuit.r_pu * std::norm(shunt_pu), 0.0) : 0;
 }
 
 bool is_idle_outsider(const Generator& unit) {
@@ -143,7 +153,13 @@ std::vector<std::int32_t> outsider_ties(const Grid& stated, Rules rules) {
   std::vector<Supply> parts(joined.node_of.size());
   for (std::size_t row = 0; row < stated.generators.size(); ++row) {
     const Generator& unit = stated.generators[row];
-    parts[joined.bus_of[unit.bus]].add(supply_of(unit, stated.equipment->units[row], stated.buses[unit.bus]));
+    const UnitControl& control = stated.equipment->units[row];
+    Supply supply = supply_of(unit, control, stated.buses[unit.bus]);
+    if (rule::islands_tell_what_is_live(rules) && control.regulated_bus != no_row &&
+        joined.bus_of[control.regulated_bus] != joined.bus_of[unit.bus]) {
+      supply.holds_voltage = false;
+    }
+    parts[joined.bus_of[unit.bus]].add(supply);
   }
   for (std::size_t node = 0; node < stated.buses.size(); ++node) {
     parts[joined.bus_of[node]].add(supply_of(stated.buses[node]));
@@ -192,7 +208,7 @@ void start_outsider(Generator& outsider, Grid& grid, double most_of_flow) {
   }
   if (goes_by_flow) {
     outsider.most_mw = most_of_flow * flow_mw;
-    outsider.pmax_mw = weight_of_flow * flow_mw;
+    outsider.pmax_mw = std::max(weight_of_flow * std::abs(drawn_mva.real()), least_weight_mw);
   }
   x_node.type = BusType::reference;
   x_node.reference_rank = outsider_rank;
@@ -270,6 +286,12 @@ std::vector<Supply> supplies_of(const Grid& grid, const std::vector<int>& part_o
       supply.delivered_mw.at(raw(sign)) = delivered_mw(bus);
     }
     add(unit.bus, supply);
+  }
+  for (const Branch& branch : grid.branches) {
+    add(branch.from, {.drawn_mw = grid.base_mva * idle_loss_pu(branch.circuit)});
+  }
+  for (const HalfTie& tie : grid.ties) {
+    add(tie.bus, {.drawn_mw = grid.base_mva * idle_loss_pu(tie.circuit) / (tie.own_half ? 1 : 2)});
   }
   for (const DcTerminal& terminal : grid.dc_terminals) {
     const double made_mw = terminal.in_service ? terminal.p_mw : 0;

@@ -43,6 +43,10 @@ Division::Division(std::shared_ptr<const ModelSolver> solver, grid::Grid at_snap
   share_circuits(terms.shared_circuits, *grid);
   const auto network = std::make_shared<Network>(build_network(*grid, physics));
   pieces_.emplace(*network);
+  if (!terms.dark_ties.empty() && stop_regulating_dark_buses(terms.dark_ties, *network, *pieces_, *grid)) {
+    *network = build_network(*grid, physics);
+    pieces_.emplace(*network);
+  }
   if (terms.idle_units.share) {
     let_idle_units_share(terms.idle_units, *network, *pieces_, *grid);
   }

@@ -25,6 +25,14 @@ std::vector<Supply> supplies_by_piece(const grid::Grid& grid, const Pieces& piec
   return grid::supplies_of(grid, piece_of);
 }
 
+/// Then only the driver knows whether the piece's units hold a voltage of their island.
+bool watches_another(const grid::Grid& grid, const Pieces& pieces, std::int64_t piece) {
+  return std::ranges::any_of(grid.generators, [&](const grid::Generator& unit) {
+    return unit.in_service && unit.regulates && pieces.piece_of(unit.bus) == piece &&
+           pieces.piece_of(unit.regulated_bus()) != piece;
+  });
+}
+
 /// Without its powers.
 Supply supply_behind(const peer::Half& half) {
   const peer::Supply& told = half.supply();
@@ -137,7 +145,8 @@ void declare_supplies(const grid::Grid& grid, const Pieces& pieces, peer::Outlin
   const std::vector<Supply> supplies = supplies_by_piece(grid, pieces);
   for (peer::Half& half : *outline.mutable_halves()) {
     if (half.breaker() == peer::Half::CLOSED &&
-        (!supplies[half.piece()].runs_itself() || supplies[half.piece()].goes_by_size())) {
+        (!supplies[half.piece()].runs_itself() || supplies[half.piece()].goes_by_size() ||
+         !half.watched_pieces().empty())) {
       Supply supply = supplies[half.piece()];
       half.mutable_supply()->set_holds_voltage(supply.holds_voltage);
       half.mutable_supply()->set_has_prime_mover(supply.has_prime_mover);
@@ -158,7 +167,8 @@ peer::SurveyAnswer answer_supply(const grid::Grid& grid, const Pieces& pieces, c
     Supply together;
     for (const std::uint32_t piece : group.pieces()) {
       require(piece < std::min(supplies.size(), grid.ties.size()) &&
-                  (question.quantity() >= Question::SPARE || !supplies[piece].runs_itself()),
+                  (question.quantity() >= Question::SPARE || !supplies[piece].runs_itself() ||
+                   watches_another(grid, pieces, piece)),
               "only a pocket is asked for its flows");
       together.add(supplies[piece]);
     }

@@ -36,6 +36,7 @@ class Baseline {
     list_elements([&](Node bus) { return found.of_bus[bus] >= 0 && found.all[found.of_bus[bus]].saved == nullptr; });
     if (const grid::Grid& grid = *division_.whole().grid; grid.placement) {
       list_devices(movables_.emplace(grid).equipment(), blank_);
+      blank_.is_cut_off = grid.placement->is_cut_off;
     }
     for (AreaIsland& island : found.all) {
       if (const std::uint32_t number = island.number; island.saved != nullptr) {

@@ -166,6 +166,7 @@ struct AreaReport {
   std::map<grid::TableRow, DeviceReport> devices;
   std::vector<MoveReport> moved;
   std::vector<grid::Move> moves;                             ///< That lead to the state shown.
+  std::vector<bool> is_cut_off;                              ///< As in grid::Placement, once the islands were known.
   std::map<OutageKey, std::vector<WeakBusReport>> gave_way;  ///< For each collapse, the fastest first.
   double lost_load_mw = 0;                                   ///< In the state shown, as is the next.
   double lost_generation_mw = 0;

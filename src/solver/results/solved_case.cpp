@@ -137,6 +137,9 @@ grid::Grid solved_case(const AreaSolver& solver, const grid::Snapshot& snapshot,
     }
   }
   if (!report.moves.empty()) {
+    const auto placement = std::make_shared<grid::Placement>(*area.placement);
+    placement->is_cut_off = report.is_cut_off;
+    area.placement = placement;
     grid::Movables(area).altered_by(report.moves).apply_to(area);
   }
   const auto& keys = solver.keys();
