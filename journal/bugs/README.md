@@ -1145,6 +1145,7 @@
 - [A plan never moved the setpoint of a plant at a reactive limit](studies/relief-skips-a-plant-at-its-reactive-limit.md)
 - [A forecast's own second try was called overtaken](studies/repeated-forecast-is-called-overtaken.md)
 - [After a restart, a lone submission got an estimate without every other center](studies/restart-gives-a-lone-submitter-an-estimate.md)
+- [A replica that got its siblings back first raised false alarms](studies/returning-replica-raises-false-alarms.md)
 - [One shared study had other results at other centers](studies/shared-study-differs-between-centers.md)
 - [A forecast that 0.8.0 had confirmed failed every look-ahead](studies/stored-forecast-fails-studies-after-the-activation.md)
 - [A study credited its changes with what an amendment did](studies/study-after-an-amendment-clears-violations.md)

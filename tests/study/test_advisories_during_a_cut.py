@@ -1,9 +1,11 @@
 """An automatic advisory study has one result at all replicas of a center."""
 
 import json
+import time
 
+import pytest
 from namespaces import in_namespaces
-from open_bugs import within
+from open_bugs import open_bug, promised, within
 from scene import Scene
 from tiny import Bus, Line, Network, Unit
 from wide_area import WideArea
@@ -39,26 +41,65 @@ def test_replicas_that_have_lost_one_center_give_no_result_of_their_own(program,
                 assert len(slacks_mw) <= 1, f"study {name} has the slacks {slacks_mw}"
 
 
-@in_namespaces
-def test_a_replica_without_its_outside_link_raises_no_alarm_for_a_late_feed(program, tmp_path):
+def study_with_a_remote_unit(folder):
     """The late center's unit supplies a new load. Without its readings, that would overload the first line."""
     buses = [Bus(1, REFERENCE, pd=100), Bus(1, pd=100), Bus(2, PV), Bus(2, pd=100), Bus(3, pd=10), Bus(3, pd=10)]
     lines = [Line(1, 2, 0.05, rate_c=190), *(Line(*ends, 0.02) for ends in ((2, 3), (3, 4), (3, 4), (1, 5), (5, 6)))]
-    study = Network(buses, [Unit(1, 200, 1000), Unit(3, 120, 1000)], lines, ["branch-3"]).write(tmp_path / "study")
+    return Network(buses, [Unit(1, 200, 1000), Unit(3, 120, 1000)], lines, ["branch-3"]).write(folder)
+
+
+def alarms_of(scene):
+    return [row["title"] for row in scene[1].get("/v1/constraints")["constraints"] if row["alarm"]]
+
+
+@in_namespaces
+def test_a_replica_without_its_outside_link_raises_no_alarm_for_a_late_feed(program, tmp_path):
+    study = study_with_a_remote_unit(tmp_path / "study")
     with WideArea(program, study, tmp_path, "--deadline", 300, "--cycle", 300).running() as federation:
         scene, center = Scene(federation), federation.centers["area-1"]
         scene.publish()
         federation.part(center[2:], federation.others(*center))
         wait_until(lambda: center[2].metric("connected_peers") == 2, "it has lost the other centers")
 
-        def alarms():
-            return [row["title"] for row in scene[1].get("/v1/constraints")["constraints"] if row["alarm"]]
-
         scene.last, measured_at = 2, now()
         scene.submit(1, ["bus,2,pd,400"], measured_at)
         scene.submit(3, [], measured_at)
-        within(60, alarms)
+        within(60, lambda: alarms_of(scene))
         scene.submit(2, ["gen,2,pg,420"], measured_at)
         assert scene[1].outcome(2)["state"] == "published"
         assert not scene.read(1)["violations"]
-        assert not alarms()
+        assert not alarms_of(scene)
+
+
+@pytest.mark.parametrize(
+    "still_lost",
+    [
+        pytest.param(["area-2", "area-3"], id="all-others"),
+        pytest.param(
+            ["area-2"], id="the-late-one", marks=open_bug("returning-replica-raises-false-alarms", is_race=True)
+        ),
+    ],
+)
+@in_namespaces
+def test_a_replica_that_gets_its_siblings_back_first_raises_no_alarm_for_a_late_feed(program, tmp_path, still_lost):
+    """It lost the late center while it could not ask them about it."""
+    study = study_with_a_remote_unit(tmp_path / "study")
+    with WideArea(program, study, tmp_path, "--deadline", 300, "--cycle", 300).running() as federation:
+        scene, returning = Scene(federation), federation.centers["area-1"][2]
+        scene.publish()
+        scene.last, measured_at = 2, now()
+        scene.submit(1, ["bus,2,pd,400"], measured_at)
+        scene.submit(3, [], measured_at)
+        wait_until(lambda: done_studies(returning, 2), "it has the estimate")
+
+        federation.part([returning], federation.others(returning))
+        wait_until(lambda: returning.metric("connected_peers") == 0, "it has lost all")
+        time.sleep(3)  # For longer than it asks its siblings about a loss.
+        federation.part([returning], [each for name in still_lost for each in federation.centers[name]])
+        wait_until(lambda: returning.metric("connected_peers") == 8 - 3 * len(still_lost), "it has the rest back")
+        within(15, lambda: alarms_of(scene))
+
+        scene.submit(2, ["gen,2,pg,420"], measured_at)
+        assert scene[1].outcome(2)["state"] == "published"
+        assert not scene.read(1)["violations"]
+        promised(not alarms_of(scene), f"no solution has a violation, and the alarms are {alarms_of(scene)}")

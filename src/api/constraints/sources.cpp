@@ -106,13 +106,27 @@ bool Sources::stands_in_for_a_solution(const AlarmSource& estimate) const {
   if (const std::optional<ledger::Entry> outcome = replica_.ledger().outcome(snapshot)) {
     return outcome->record.has_incomplete();
   }
-  const auto is_down = [this](std::uint32_t center) {
-    const std::vector<ReplicaId> replicas = replica_.setup().membership.replicas_of(CenterId{center});
-    const auto connected = std::ranges::count_if(replicas, std::bind_front(&node::Replica::connected, &replica_));
-    // The book is the whole center's, so this replica's own links are not enough to go by.
-    return 2 * connected <= std::ssize(replicas) && replica_.studies().is_down(CenterId{center});
+  const Membership& membership = replica_.setup().membership;
+  const auto is_lost = [&](CenterId center) {
+    const std::vector<ReplicaId> replicas = membership.replicas_of(center);
+    return 2 * std::ranges::count_if(replicas, std::bind_front(&node::Replica::connected, &replica_)) <=
+           std::ssize(replicas);
   };
-  return replica_.store().has_refused(snapshot) || std::ranges::any_of(estimate.absent(), is_down);
+  // The book is the whole center's, so this replica's own links are not enough to go by.
+  const auto is_down = [&](std::uint32_t center) {
+    return is_lost(CenterId{center}) && replica_.studies().is_down(CenterId{center});
+  };
+  // If it has also lost all that made the estimate, it may never have asked its siblings, whose silence says nothing.
+  const auto is_cut_off = [&] {
+    std::vector<CenterId> partners;
+    for (const Center& center : membership.centers) {
+      if (center.id != replica_.setup().self.center && std::ranges::count(estimate.absent(), raw(center.id)) == 0) {
+        partners.push_back(center.id);
+      }
+    }
+    return !partners.empty() && std::ranges::all_of(partners, is_lost);
+  };
+  return replica_.store().has_refused(snapshot) || (std::ranges::any_of(estimate.absent(), is_down) && !is_cut_off());
 }
 
 std::vector<AlarmSource> Sources::new_estimates(const AlarmBook& book) const {
