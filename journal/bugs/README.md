@@ -92,6 +92,7 @@
 - [Few units with little reactive range got solvable cases refused](base-case/one-regulating-unit-base-case-refused.md)
 - [A line opened by its reactance got every snapshot refused](base-case/open-line-with-charging-refuses-snapshot.md)
 - [Unequal halves of a tie got a snapshot refused](base-case/own-half-of-a-compensated-tie-refused.md)
+- [Pivoting asks a start that never began](base-case/pivoting-asks-a-start-that-never-began.md)
 - [A low bus that a plant props up was taken for the lower branch](base-case/propped-up-low-bus-refused.md)
 - [Reactances that cancel at a bus refused a snapshot](base-case/reactances-that-cancel-at-a-bus-refuse-a-snapshot.md)
 - [The reason for a refusal depended on earlier snapshots](base-case/refusal-reason-depends-on-earlier-snapshots.md)

@@ -617,7 +617,7 @@ class BaseCase {
   }
 
   /// It is the one that a scout has.
-  [[nodiscard]] bool has_usual_plain_start() const { return flat_ || !origin_.any(&Answer::implausible); }
+  [[nodiscard]] bool has_usual_plain_start() const { return flat_ || !origin_ || !origin_.any(&Answer::implausible); }
 
   Task<Candidate> pivot(int exchanges) {
     coordinator_.set_budget(coordinator_.exchanges() + exchanges);
