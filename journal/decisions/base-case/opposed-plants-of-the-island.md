@@ -9,7 +9,7 @@ The driver factors their sum. That is exact, so the hint only decides whether an
 
 | Choice | Why |
 |---|---|
-| The interior's count crosses | A prototype sent nothing from an area that has opposed plants with its ties open, and the doubt stood. But a neighbour's parallel path can outweigh its capacitor, so the cut would still have steered |
+| The interior's count crosses | A prototype sent nothing from an area that has opposed plants with its ties open, and the doubt stood. But a neighbour's parallel path can outweigh its capacitor, so the cut would still have steered. It is the one count of an interior that crosses, so withholding it was tried again (`experiments/base-states/no-count-of-opposed-plants.patch`, against `c6f41368`). The cut then chose the search in at least 14 of 100 random networks. Masks that cancel in the island's sum would hide it, and were not built |
 | It asks also where at most three plants hold | The prototype did not, to save some small networks a few exchanges. There too the hint would have chosen the searches |
 | The sum is factored by the areas' own sparse LU, both matrices in one pass | The prototype's dense one is cubic in the ties, which are thousands in a large federation |
 | Doubles, in a triangle | The common mode of a Laplacian rests on reactors of 1e-5 pu, which floats would drown beside a stiff tie. It is half the bytes of a Jacobian of floats |
