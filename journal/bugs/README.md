@@ -935,6 +935,7 @@
 - [A refusal after a blackout blamed the submissions, and named nobody](snapshots/late-refusal-forgets-its-stage.md)
 - [Three leads on rounds and links that were ruled out](snapshots/leads-on-rounds-and-links.md)
 - [The ledger recorded another reason than a center had told](snapshots/ledger-records-another-reason-than-was-told.md)
+- [A lone refusal after a power cut names all](snapshots/lone-refusal-after-a-power-cut-names-all.md)
 - [A lone refusal was late behind paused hubs](snapshots/lone-refusal-is-late-behind-paused-hubs.md)
 - [A snapshot that was refused alone is pending again](snapshots/lone-refusal-is-pending-again.md)
 - [A refusal turned from unreachable to late](snapshots/lone-refusal-turns-late.md)
@@ -1171,6 +1172,7 @@
 - [The changelog lacked two new refusals](testing/changelog-lacks-two-new-refusals.md)
 - [The delayed network starved on two cores](testing/delayed-network-starves-on-two-cores.md)
 - [Kinks on both sides faulted a right factor](testing/kinks-on-both-sides-fault-a-right-factor.md)
+- [A recovery is called before the siblings connect](testing/recovery-is-called-before-the-siblings-connect.md)
 - [Two tests drew the same ports](testing/tests-draw-the-same-ports.md)
 - [The tests filled the disk](testing/tests-fill-the-disk.md)
 - [Tests that failed by chance](testing/tests-that-failed-by-chance.md)

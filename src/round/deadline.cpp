@@ -54,9 +54,12 @@ Deadline::Deadline(Site& site, SnapshotId snapshot, const AnnouncementSet& annou
       scope_(site.runtime) {}
 
 std::vector<CenterId> Deadline::missing(bool refused) const {
+  // A run that begins overdue announces nothing. If this one did, so may the others have, and silence accuses nobody.
+  const bool were_all_mute = refused && !refused_before_ && due_at_ <= began_at_;
   std::vector<CenterId> centers;
   for (const Center& center : site_.membership.centers) {
-    const bool is_unheard = !announcements_.announcements().contains(center.id);
+    const bool is_unheard = were_all_mute ? center.id == site_.self.center && !submitted_
+                                          : !announcements_.announcements().contains(center.id);
     // The mark of a refusal shows that this center's majority was together, however slow its siblings seem now.
     const bool is_away = site_.liveness.away(center) && (!refused || center.id != site_.self.center);
     if ((is_unheard && !(refused && site_.liveness.untried(center))) || is_away) {

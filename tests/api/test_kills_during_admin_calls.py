@@ -115,7 +115,8 @@ def test_a_recovery(federation, delay_s):
 
     def waits():
         with suppress(OSError):
-            return replica.call("POST", "/v1/recovery").status == 200
+            is_joined = replica.metric("connected_peers") == len(federation.replicas) - 2
+            return is_joined and replica.call("POST", "/v1/recovery").status == 200
 
     with federation.running():
         federation.kill(behind)

@@ -158,6 +158,29 @@ TEST(LoneRefusal, DoesNotExcuseACenterThatWasPaused) {
   }
 }
 
+TEST(LoneRefusal, AfterAPowerCutAcrossTheDeadlineNamesOnlyTheCenterThatIsAway) {
+  Federation federation(1, {.deadline = deadline});
+  federation.each_replica_of(third, &Machine::crash);
+  federation.submit(1, first);
+  federation.submit(1, lone);
+  federation.world().run_for(1s);
+  for (const CenterId center : {first, lone}) {
+    federation.each_replica_of(center, &Machine::crash);
+  }
+  federation.world().run_for(deadline);
+  for (const CenterId center : {first, lone}) {
+    federation.each_replica_of(center, &Machine::start);
+  }
+  const auto has_resumed = [&] { return federation.replica({lone, 0})->rounds().pending(SnapshotId{1}).has_value(); };
+  ASSERT_TRUE(federation.world().run_until(has_resumed, 30s));
+  federation.peers().drop_if([](ReplicaId, ReplicaId, const auto& sent) { return sent.has_ledger(); });
+  ASSERT_TRUE(federation.world().run_until([&] { return federation.refused_alone(1, lone); }, 30s));
+  federation.world().run_for(1s);
+  for (const ReplicaId id : federation.membership().replicas_of(lone)) {
+    EXPECT_THAT(federation.replica(id)->rounds().pending(SnapshotId{1}).value().missing, ElementsAre(third));
+  }
+}
+
 TEST(LoneRefusal, NamesAPausedCenterThoughItHasRestartedToo) {
   Federation federation(1, {.deadline = deadline});
   pause_one_and_kill_one(federation);
