@@ -682,6 +682,7 @@
 - [The fast path takes another legal state](hard-outages/fast-path-takes-another-legal-state.md)
 - [More faults among random feeders](hard-outages/faults-left-among-random-feeders.md)
 - [A feeder lay just past the tolerance](hard-outages/feeder-lies-just-past-the-tolerance.md)
+- [A killed replica changes a verdict](hard-outages/killed-replica-changes-a-verdict.md)
 - [A large island misses a state beyond a nose](hard-outages/large-island-misses-a-state-beyond-a-nose.md)
 - [The loss of the last regulating unit, in long steps](hard-outages/last-regulating-unit-lost-in-large-areas.md)
 - [Losing the last regulating unit still left outages unsolved](hard-outages/last-regulating-unit-lost-still-unsolved.md)
@@ -708,6 +709,7 @@
 - [The first long step crossed to another branch, and that passed for a nose](hard-outages/nose-rests-on-the-first-long-step.md)
 - [One outage among small units made a snapshot late](hard-outages/one-outage-among-small-units-makes-a-snapshot-late.md)
 - [The oracle disputed a feeder's high root](hard-outages/oracle-disputes-a-feeders-high-root.md)
+- [The other outages, and timing, change a verdict](hard-outages/other-outages-change-a-verdict.md)
 - [The outage of two feeders was connected on the lower branch](hard-outages/outage-of-two-feeders-is-connected-on-the-lower-branch.md)
 - [Padded cases left solvable outages undetermined](hard-outages/padded-cases-leave-solvable-outages-undetermined.md)
 - [A neighbour's bus was rough beside its nose](hard-outages/rough-beside-a-neighbours-nose.md)
@@ -715,6 +717,7 @@
 - [Rounding feigned a collapse on a steep curve](hard-outages/rounding-feigns-a-collapse-on-a-steep-curve.md)
 - [Two wrong verdicts on curves that are all but vertical](hard-outages/rounding-on-a-vertical-curve.md)
 - [The same readings left other outages undetermined](hard-outages/same-readings-leave-other-outages-undetermined.md)
+- [A scattered owner gets a false collapse](hard-outages/scattered-owner-gets-a-false-collapse.md)
 - [Short links crept past a turn](hard-outages/short-links-creep-past-a-turn.md)
 - [Wide groups lose collapses, and double the memory](hard-outages/side-searches-spend-the-snapshots-budget.md)
 - [A small owner runs out of exchanges in a large island](hard-outages/small-owner-runs-out-of-exchanges.md)

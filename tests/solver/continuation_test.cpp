@@ -615,6 +615,29 @@ TEST(Paths, ALargeAreaKeepsThoseOfDozensOfOutages) {
   EXPECT_FALSE(run->centers().at(center).bases.front()->answer(first, AnswerId{1}).answer.path().lacks_path());
 }
 
+// Each move is asked again under another name, when most points that the moves set out from have lost their factors.
+TEST(Paths, AMoveHasOneAnswerWhateverWasAskedMeanwhile) {
+  const Feeders grid(2, 30000);
+  std::vector<std::pair<CenterId, peer::Question>> continued;
+  const Tap tap = [&](CenterId center, peer::Question whole, const peer::Answer&) {
+    for_each_question(whole, [&](const peer::Question& question) {
+      const peer::PathQuestion& path = question.path();
+      if (path.outage() != 0 && path.has_after() && path.moves_size() == 1 && !path.concludes()) {
+        continued.emplace_back(center, question);
+      }
+    });
+  };
+  const auto run = Federation(grid, std::span(grid.outages).first(16), {.tap = &tap}).solve();
+  ASSERT_GT(continued.size(), 30);
+  for (auto& [center, question] : continued) {
+    const auto answer = [&] { return run->centers().at(center).bases.front()->answer(question, AnswerId{1}).answer; };
+    const std::string first = answer().SerializeAsString();
+    peer::Move& move = *question.mutable_path()->mutable_moves(0);
+    move.set_id(~move.id());
+    EXPECT_TRUE(answer().SerializeAsString() == first) << "outage " << question.path().outage();
+  }
+}
+
 TEST(JacobianUpdates, ComeFromASmallAreaTooIfTheIslandHasManyTies) {
   Feeders grid(0, 0);
   grid.add_idle_ties();

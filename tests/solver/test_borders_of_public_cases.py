@@ -1,11 +1,13 @@
 """The verdicts on a public case and its outages do not depend on where the borders run."""
 
+import re
 import shutil
+import subprocess
 from dataclasses import replace
 
 import numpy as np
 from deployment import Deployment
-from open_bugs import promised
+from open_bugs import open_bug, promised
 from scene import rows_text
 from scipy.sparse import csr_matrix
 from scipy.sparse.csgraph import dijkstra
@@ -17,6 +19,10 @@ from harness.case import read_case, write_case, write_outages
 
 GROWTH = 1.0075
 MILD_CPU_S = 8
+SCATTERED_BUSBARS = [
+    *(7002, 7037, 7040, 7048, 7058, 7076, 7083, 7104, 7126, 7150, 7159, 7160, 7175, 7176, 7186),
+    *(7187, 7199, 7204, 7227, 7264, 7331, 7332, 7342, 7346, 7347, 7366, 7367, 7409, 7414),
+]
 
 
 def test_an_outage_of_case145_has_one_verdict_in_two_areas_and_in_three(program, tmp_path):
@@ -82,6 +88,21 @@ def test_three_centers_solve_the_busbar_faults_that_one_solves(program, tmp_path
     whole, apart = (verdicts_of(program, tmp_path / str(count), case, outages, "--areas", count) for count in (1, 3))
     assert set(whole.values()) == {"solved"}, whole
     promised(apart == whole, (whole, apart))
+
+
+@open_bug("scattered-owner-gets-a-false-collapse")
+def test_a_center_of_scattered_busbars_solves_the_fault_that_one_center_solves(program, tmp_path):
+    case = texas_with_narrow_ranges()
+    case = replace(case, bus=case.bus | {"area": 1 + np.isin(case.bus["number"], SCATTERED_BUSBARS)})
+    study = write_study(tmp_path / "study", case, busbars(case, 7342))
+
+    def reason_in(*cut):
+        command = program.path.with_name("solve_study"), study, "--each", *cut
+        printed = subprocess.run(command, capture_output=True, text=True, check=True).stdout
+        return re.search(r"busbar-7342, REASON_(\w+)", printed)[1]
+
+    assert reason_in("--areas", "1") == "NONE"
+    promised((apart := reason_in()) == "NONE", apart)
 
 
 def test_a_busbar_fault_is_no_collapse_if_a_snapshot_without_that_busbar_is_published(program, tmp_path):
