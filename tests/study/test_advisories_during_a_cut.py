@@ -3,9 +3,8 @@
 import json
 import time
 
-import pytest
 from namespaces import in_namespaces
-from open_bugs import open_bug, promised, within
+from open_bugs import within
 from scene import Scene
 from tiny import Bus, Line, Network, Unit
 from wide_area import WideArea
@@ -71,17 +70,8 @@ def test_a_replica_without_its_outside_link_raises_no_alarm_for_a_late_feed(prog
         assert not alarms_of(scene)
 
 
-@pytest.mark.parametrize(
-    "still_lost",
-    [
-        pytest.param(["area-2", "area-3"], id="all-others"),
-        pytest.param(
-            ["area-2"], id="the-late-one", marks=open_bug("returning-replica-raises-false-alarms", is_race=True)
-        ),
-    ],
-)
 @in_namespaces
-def test_a_replica_that_gets_its_siblings_back_first_raises_no_alarm_for_a_late_feed(program, tmp_path, still_lost):
+def test_a_replica_that_gets_its_siblings_back_first_raises_no_alarm_for_a_late_feed(program, tmp_path):
     """It lost the late center while it could not ask them about it."""
     study = study_with_a_remote_unit(tmp_path / "study")
     with WideArea(program, study, tmp_path, "--deadline", 300, "--cycle", 300).running() as federation:
@@ -95,11 +85,11 @@ def test_a_replica_that_gets_its_siblings_back_first_raises_no_alarm_for_a_late_
         federation.part([returning], federation.others(returning))
         wait_until(lambda: returning.metric("connected_peers") == 0, "it has lost all")
         time.sleep(3)  # For longer than it asks its siblings about a loss.
-        federation.part([returning], [each for name in still_lost for each in federation.centers[name]])
-        wait_until(lambda: returning.metric("connected_peers") == 8 - 3 * len(still_lost), "it has the rest back")
+        federation.part([returning], federation.others(*federation.centers["area-1"]))
+        wait_until(lambda: returning.metric("connected_peers") == 2, "it has its siblings back")
         within(15, lambda: alarms_of(scene))
 
         scene.submit(2, ["gen,2,pg,420"], measured_at)
         assert scene[1].outcome(2)["state"] == "published"
         assert not scene.read(1)["violations"]
-        promised(not alarms_of(scene), f"no solution has a violation, and the alarms are {alarms_of(scene)}")
+        assert not alarms_of(scene)

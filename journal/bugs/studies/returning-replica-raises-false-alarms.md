@@ -17,5 +17,5 @@ on which many simulated tests depend, and there was no time to run them. It is u
 
 Distrusting every loss that began while the siblings were out of reach needs no message, but was rejected untried: after a restart of all replicas, each true alarm would wait for its refusal.
 
-**Test.** `test_a_replica_that_gets_its_siblings_back_first_raises_no_alarm_for_a_late_feed` in `tests/study/test_advisories_during_a_cut.py`. Its case `all-others` fails without the fix.
-`the-late-one` shows what is left. It is marked as a race, since two probes that happen to follow each other closely make a sibling vouch.
+**Test.** `test_a_replica_that_gets_its_siblings_back_first_raises_no_alarm_for_a_late_feed` in `tests/study/test_advisories_during_a_cut.py`. It fails without the fix.
+What is left shows if its second cut parts the replica from `area-2` alone, but that scene [cannot be set every time](../../decisions/testing/open-bugs-without-a-test.md).
