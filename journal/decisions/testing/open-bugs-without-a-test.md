@@ -14,7 +14,7 @@ The README lists these.
 | `parted-minority-refuses-among-66-members` | It took 198 real replicas on four cores, and its cause is untraced. In the simulator, 16 and 33 members with few cores were slower when parted than when paused, but refused nothing, and took 20 to 46 s to run |
 | `lost-routes-among-many-members-refuse-snapshots` | It was seen only on 120 separate machines, and has no script. The simulator has its own dialer, and not the one whose waits are at fault |
 | `one-centers-stray-ids-get-live-snapshots-refused` | It takes 66 real replicas and minutes of CPU. The simulator's like scene, `OneCentersStrayIdsLeaveTheLiveSnapshotsTheirTime`, holds |
-| `returning-replica-raises-false-alarms` | A scene of [what is left](../../bugs/studies/returning-replica-raises-false-alarms.md) showed it twice. In another run the replica was not seen with just the five peers that the scene waits for, in 120 s. Why is untraced |
+| `returning-replica-raises-false-alarms` | A scene of [what is left](../../bugs/studies/returning-replica-raises-false-alarms.md) showed it twice. It races with the detours through the third center, which in another run restored all links within a second |
 | `many-refusals-at-once-wedge-a-center` | The cost is in the real transport's queue. It takes 8,000 snapshots, and then three cores for over a minute |
 
 ## Seen, but too large or too rare to stage
