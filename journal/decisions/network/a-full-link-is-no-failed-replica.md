@@ -28,7 +28,7 @@ A timeout stalls one connection while its siblings' flow, which is just what a f
 | **All three only behind a congested link,** learnt from late replies | 42 | 109 | 608 | 229 | 2.0 | late |
 
 The last row also has the shorter chains and the head start of `c84d7331`. It repeated 10 calls in a snapshot, for 3,700. Its first snapshot was late, since the burst comes before anything is learnt. So a
-replica now takes none for distant until it has seen one snapshot end. [The final runs](../testing/speed-of-0-10-0.md) have that. Presuming congestion for silences too was tried, and
+replica now takes none for distant until it has seen one snapshot end. [The final runs](../testing/speed-of-0-10-0.md) have that, and published their first snapshot in 24 s. So did 0.9.0 on those machines, in 27. Presuming congestion for silences too was tried, and
 undone: one stalled connection then held an equivalent up for 7.7 s, where a test asks for one.
 
 In the simulator, with four of 22 centers behind stalling connections, two snapshots repeat 4 to 21 calls, and 180 to 250 without the rule (`tests/round/congestion_test.cpp`).
